@@ -162,7 +162,11 @@ func (j *job) priorities(from, until float64) (possible []int64) {
 	}
 	for _, u := range j.updates {
 		if u.Priority != nil && u.Sent <= until && (u.Answer == record.Unknown || !replaced(u.Replied)) {
-			possible = append(possible, int64(*u.Priority))
+			priority := int64(*u.Priority)
+			if j.submit.Urgent {
+				priority = min(priority+core.UrgentPriority, core.KeptPriority-1)
+			}
+			possible = append(possible, priority)
 		}
 	}
 	return possible

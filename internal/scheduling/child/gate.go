@@ -65,7 +65,7 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 		return nil
 	}
 	if h.Row.Phase == preparing {
-		return h.preparedNodes()
+		return b.preparedNodes(h, now)
 	}
 	if b.fleet.Lingers(h.id.Job) {
 		return nil

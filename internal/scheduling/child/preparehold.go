@@ -89,6 +89,7 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 	for i, task := range h.Row.Tasks {
 		p := &preparation{id: h.Row.Berth + uint64(i)<<32, run: h.runID(task), piece: part.Pieces[i], owner: b.planner.Tree.Member(part.Account, part.User)}
 		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), h.untilOf(i), func() { b.reviewHold(h) }
+		p.promised, p.uncapped = true, part.Booked || part.WasBooked || part.Evicts
 		if h.Row.Phase == preparing {
 			if p.want = p.piece.Nodes; h.Row.Spared {
 				p.spares = planner.SparesFor(p.want)
@@ -250,12 +251,16 @@ func (b *book) tooLateToPrepare(m *wire.Hold) bool {
 }
 
 // preparedNodes is nodesToArm for a hold that is being prepared.
-func (h *hold) preparedNodes() (takes [][]int32) {
+func (b *book) preparedNodes(h *hold, now core.Time) (takes [][]int32) {
 	if !h.everyBerth(func(p *preparation) bool { return p.ready() && !p.isStirred }) {
 		return nil
 	}
+	var own []planner.Span
 	for _, p := range h.preparations {
-		takes = append(takes, p.census.Own)
+		takes, own = append(takes, p.census.Own), append(own, planner.Span{Until: int64(p.until), Take: p.census.Own})
+	}
+	if b.planner.RobsAnother(&h.Hold, own, int64(now)) {
+		return nil
 	}
 	return takes
 }

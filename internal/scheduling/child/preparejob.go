@@ -37,7 +37,7 @@ func (c *Child) followPreparation(j *job, take []int32) {
 	until := min(core.Time(j.row.Preparation.Until), c.env.Now()+core.Time(j.Length))
 	p := &preparation{
 		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Asked(), owner: j.Owner,
-		start: until - core.Time(c.lengthOfRun(j)), until: until,
+		start: until - core.Time(c.lengthOfRun(j)), until: until, borrows: j.Borrows,
 	}
 	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
 	p.charged = func(more float64) {

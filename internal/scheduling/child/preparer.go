@@ -40,6 +40,11 @@ type preparation struct {
 	piece *tuttiv1.Piece
 	// want falls to zero once its run has taken its nodes.
 	want, spares int32
+	// counted is how many nodes it counts for under its owner's caps, which bound it unless it is uncapped.
+	counted  int32
+	uncapped bool
+	// promised is set for a hold's, and borrows for a job's that may have reservations' idle nodes.
+	promised, borrows bool
 	// It is to start by start, and the plan has given it its nodes until until.
 	start, until core.Time
 	owner        *planner.Member
@@ -55,6 +60,8 @@ type preparation struct {
 	charged func(more float64)
 
 	census fleet.Census
+	// standsIn is set if a start just now would take a spare of another class, in place of a node that is still in its prolog.
+	standsIn bool
 	// home marks the classes that it began with.
 	home           []bool
 	spans          []planner.Span
@@ -74,7 +81,6 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 		p.stageLeft, p.inherited = time.Duration(task.PrepareLimit), take == nil
 		p.cost = fairshare.Cost(float64(p.want)*r.cluster.Portion(p.piece), time.Duration(task.Limit))
 		p.owner.AddRunning(p.cost)
-		r.planner.CountNodes(p.owner, p.want)
 	}
 	if take != nil {
 		r.fleet.Enlist(p.berth, take, task.Exclude)
@@ -89,7 +95,6 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 // handOver follows the run's taking its nodes. The rest are its spares.
 func (r *preparer) handOver(p *preparation) {
 	p.owner.AddRunning(-p.cost)
-	r.planner.CountNodes(p.owner, -p.want)
 	p.want, p.spares, p.cost = 0, 0, 0
 	r.count(p)
 }
@@ -102,12 +107,20 @@ func (r *preparer) end(p *preparation) {
 	delete(r.open, p.id)
 	r.charge(p)
 	p.owner.AddRunning(-p.cost)
-	r.planner.CountNodes(p.owner, -p.want)
+	r.countNodes(p, 0)
+	r.planner.KeepStandIns(p.id, planner.Span{})
 	r.fleet.CloseBerth(p.berth)
 	r.timers.Stop(&p.timer)
 	r.timers.Stop(&p.telling)
-	r.occupancy.setAside(&p.spans, nil)
+	r.occupancy.setAside(&p.spans, nil, p.borrows)
 	r.times.revise(false)
+}
+
+func (r *preparer) countNodes(p *preparation, nodes int32) {
+	if nodes != p.counted {
+		r.planner.CountNodes(p.owner, nodes-p.counted)
+		p.counted = nodes
+	}
 }
 
 func (r *preparer) stir(p *preparation) {
@@ -124,7 +137,7 @@ func (p *preparation) reserve() int32 { return (p.spares + 1) / 3 }
 
 // safe reports whether nothing would be gained by waiting.
 func (p *preparation) safe() bool {
-	return p.ready() && (p.census.Passed >= p.want+p.reserve() || p.census.Pending == 0)
+	return p.ready() && (p.census.Passed >= p.want+p.reserve() && !p.standsIn || p.census.Pending == 0)
 }
 
 // lacks returns how many more nodes it should name.
@@ -133,7 +146,16 @@ func (p *preparation) lacks() int32 {
 	if p.census.Passed > 0 {
 		spares = p.reserve()
 	}
-	return p.want + spares - p.census.Passed - p.census.Pending
+	return p.want + spares - p.hopeful()
+}
+
+// named counts the nodes that it has.
+func (p *preparation) named() int32 { return p.census.Passed + p.census.Pending + p.census.Overdue }
+
+// hopeful counts those that need no replacement. A prolog that is slow everywhere is the job's, and would be as slow on
+// other nodes. So only a few of the overdue are replaced, and one more for each that has passed.
+func (p *preparation) hopeful() int32 {
+	return p.named() - min(p.census.Overdue, planner.SparesFor(p.want)+p.census.Passed)
 }
 
 // onlyHome marks the class that it began with, if that is just one.
@@ -148,6 +170,14 @@ func (p *preparation) onlyHome() []bool {
 func (r *preparer) longestProlog(piece *tuttiv1.Piece) (longest time.Duration) {
 	for _, class := range r.cluster.Matching(piece) {
 		longest = max(longest, time.Duration(r.times.kind(int(class)).Lead)/prologsInLead)
+	}
+	return longest
+}
+
+// longestTail is the time that the plan allows for a piece's epilogs.
+func (r *preparer) longestTail(piece *tuttiv1.Piece) (longest time.Duration) {
+	for _, class := range r.cluster.Matching(piece) {
+		longest = max(longest, time.Duration(r.times.kind(int(class)).Tail))
 	}
 	return longest
 }
@@ -174,7 +204,7 @@ func (r *preparer) charge(p *preparation) {
 
 // count takes a census, and brings the plan up to date with it.
 func (r *preparer) count(p *preparation) {
-	now, had := r.env.Now(), p.census.Passed+p.census.Pending+p.census.Overdue
+	now, had := r.env.Now(), p.named()
 	// One that is late keeps its nodes all the same.
 	until, spareUntil := p.until, p.start.Add(core.StartWindow)
 	if until <= now {
@@ -183,8 +213,9 @@ func (r *preparer) count(p *preparation) {
 	if spareUntil <= now {
 		spareUntil = now.Add(core.StartWindow)
 	}
-	if spareUntil == until {
-		spareUntil-- // Two spans that are alike would count as one.
+	sparesBack := spareUntil.Add(r.longestTail(p.piece))
+	if sparesBack == until {
+		sparesBack-- // Two spans that are alike would count as one.
 	}
 	r.charge(p)
 	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
@@ -193,14 +224,17 @@ func (r *preparer) count(p *preparation) {
 			p.home[class] = p.home[class] || n > 0
 		}
 	}
-	// Nothing else may count on a spare that could take the place of a node of another class.
-	long, brief, alike := slices.Clone(p.census.Own), slices.Clone(p.census.Spare), p.onlyHome()
+	long, brief := r.likelyNodes(p)
+	p.standsIn = !slices.Equal(long, p.census.Own)
+	unlike, alike := make([]int32, len(brief)), p.onlyHome()
 	for lot, n := range brief {
 		if p.want > 0 && !alike[r.calendar.marks[lot].class] {
-			long[lot], brief[lot] = long[lot]+n, 0
+			unlike[lot] = n
 		}
 	}
-	r.occupancy.setAside(&p.spans, []planner.Span{{Job: p.run.Job, Until: int64(until), Take: long}, {Job: p.run.Job, Until: int64(spareUntil), Take: brief}})
+	r.planner.KeepStandIns(p.id, planner.Span{Job: p.run.Job, From: int64(sparesBack), Until: int64(until), Take: unlike})
+	r.occupancy.setAside(&p.spans, []planner.Span{{Job: p.run.Job, Until: int64(until), Take: long}, {Job: p.run.Job, Until: int64(sparesBack), Take: brief}}, p.borrows)
+	r.countNodes(p, max(p.want, p.named()))
 	next := min(p.census.Next, spareUntil, until)
 	if now < p.start {
 		next = min(next, p.start)
@@ -213,6 +247,21 @@ func (r *preparer) count(p *preparation) {
 	if p.lacks() > 0 && !p.isShort {
 		p.isShort, r.short = true, append(r.short, p)
 	}
+}
+
+// likelyNodes divides a preparation's into those that a hold should come to run on, and the rest. A spare of
+// another class may pass its prolog first, and yet be no more than a spare.
+func (r *preparer) likelyNodes(p *preparation) (own, spare []int32) {
+	own, spare = slices.Clone(p.census.Own), slices.Clone(p.census.Spare)
+	atHome := func(lot int) bool { return p.home[r.calendar.marks[lot].class] }
+	for other := range own {
+		for lot := 0; p.promised && own[other] > 0 && !atHome(other) && lot < len(own); lot++ {
+			if n := min(own[other], spare[lot]); atHome(lot) {
+				own[other], spare[other], own[lot], spare[lot] = own[other]-n, spare[other]+n, own[lot]+n, spare[lot]-n
+			}
+		}
+	}
+	return own, spare
 }
 
 // catchUp brings the plan up to date with the fleet. It starts nothing.
@@ -257,12 +306,15 @@ func (r *preparer) fill() {
 			if !r.fleet.Settled() || slices.Max(r.fleet.Free()) == 0 {
 				return
 			}
-			lacks, home := p.want-p.census.Passed-p.census.Pending, p.home
+			lacks, home := p.want-p.hopeful(), p.home
 			if forSpares {
 				lacks, home = p.lacks(), p.onlyHome()
 			}
 			if p.want > 0 && r.fleet.Culprit(p.berth, p.piece, p.want) != "" {
 				r.stir(p) // Its review holds it.
+			}
+			if owed := max(0, p.want-p.named()); lacks > owed && !p.uncapped {
+				lacks = owed + r.planner.RoomUnderCaps(p.owner, lacks-owed)
 			}
 			if lacks <= 0 || p.isStirred {
 				continue
@@ -272,7 +324,7 @@ func (r *preparer) fill() {
 				exclude = r.fleet.UnfitForSpares(p.berth)
 			}
 			undo := r.planner.AsTenant(p.run.Job)
-			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.FreeBut(exclude), home, int64(p.start.Add(core.StartWindow)), int64(p.until))
+			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.FreeBut(exclude), home, int64(r.backBy(p)), int64(p.until))
 			undo()
 			if planner.Total(take) > 0 {
 				p.isStirred = true // It is counted here and now.
@@ -282,6 +334,20 @@ func (r *preparer) fill() {
 			}
 		}
 	}
+}
+
+// backBy returns when a node that joins a preparation now is free again, unless a hold runs on it. An ordinary job has
+// no promise to keep, so it counts on running there.
+func (r *preparer) backBy(p *preparation) core.Time {
+	prolog := r.longestProlog(p.piece)
+	if p.census.Overdue > 0 && p.census.Passed == 0 {
+		prolog = max(prolog, r.cluster.Prolog.Limit)
+	}
+	back := max(p.start.Add(core.StartWindow), r.env.Now().Add(prolog)).Add(r.longestTail(p.piece))
+	if !p.promised {
+		return max(back, p.until)
+	}
+	return back
 }
 
 // countTidying expects each node back when its programs should have ended. One that is later is left out, like one that has failed.
@@ -305,7 +371,7 @@ func (r *preparer) countTidying() {
 	for _, end := range slices.Sorted(maps.Keys(byEnd)) {
 		spans = append(spans, planner.Span{Until: int64(end), Take: byEnd[end]})
 	}
-	r.occupancy.setAside(&r.tidying, spans)
+	r.occupancy.setAside(&r.tidying, spans, false)
 	if r.tidyDue = false; next != core.Never {
 		r.timers.Set(&r.tidyTimer, next, func() { r.tidyDue = true })
 	}
@@ -339,13 +405,15 @@ func (r *preparer) spans() (spans []planner.Span) {
 	return spans
 }
 
-// setAside replaces some spans of nodes that are busy with no run.
-func (y *occupancy) setAside(had *[]planner.Span, spans []planner.Span) {
+// setAside replaces some spans of nodes that are busy with no run. Those of a borrower count as its run would.
+func (y *occupancy) setAside(had *[]planner.Span, spans []planner.Span, borrowed bool) {
 	spans = slices.DeleteFunc(spans, func(s planner.Span) bool { return planner.Total(s.Take) == 0 })
 	change := func(these, others []planner.Span, sign int32, apply func([]int32, int64)) {
 		for _, s := range these {
 			if !slices.ContainsFunc(others, func(o planner.Span) bool { return o.Until == s.Until && slices.Equal(o.Take, s.Take) }) {
-				apply(s.Take, s.Until)
+				if apply(s.Take, s.Until); borrowed {
+					y.planner.CountPreemptible(s.Take, s.Until, sign)
+				}
 				y.count(&occupant{take: s.Take, until: core.Time(s.Until)}, sign)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -86,6 +87,14 @@ func (k *keeper) Tenancies(name string) (spans []planner.Span) {
 		}
 		for _, p := range h.preparations {
 			spans = append(spans, p.spans...)
+			// It keeps the room of a node that it has lost, until it has another or misses its start.
+			if lost := p.want - p.named(); lost > 0 && k.preparer.open[p.id] == p {
+				take := make([]int32, k.count())
+				if lots := k.planner.LotsFor(plan.Need{Classes: k.cluster.Matching(p.piece)}); len(lots) > 0 {
+					take[lots[0]] = lost
+				}
+				spans = append(spans, planner.Span{Job: p.run.Job, Until: int64(p.until), Take: take})
+			}
 		}
 		for _, run := range h.runs {
 			if o := k.occupancy.runs[run.ID]; o != nil && run.Status.GetEnded() == 0 {

@@ -106,9 +106,13 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 		l.host.Note(id, jobspec.LimitNote(*c.Limit, c.By))
 		l.host.SetLimit(id, *c.Limit)
 	}
-	if c.Priority != nil && job.Priority != *c.Priority {
+	priority := c.GetPriority()
+	if job.Urgent {
+		priority = jobspec.UrgentPriority(priority)
+	}
+	if c.Priority != nil && job.Priority != priority {
 		l.host.Note(id, fmt.Sprintf("priority set to %d by %s", *c.Priority, c.By))
-		l.host.SetPriority(id, *c.Priority)
+		l.host.SetPriority(id, priority)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	quotedLife = 30 * time.Second
 )
 
-// startOf returns when a combination would start, by its quotes and its parts' openings.
+// startOf returns when a combination would start, by its quotes and its parts' openings. One that would miss its deadline never would.
 func (n *negotiator) startOf(c *combination) (start core.Time, known bool) {
 	if c.refusal != "" {
 		return core.Never, true
@@ -32,11 +32,33 @@ func (n *negotiator) startOf(c *combination) (start core.Time, known bool) {
 	switch {
 	case n.env.Now() >= c.expires:
 	case !known:
-		return cmp.Or(c.quoted.start, core.Never), true
+		start, known = cmp.Or(c.quoted.start, core.Never), true
 	case c.quoted.firm:
 		start = max(start, c.quoted.start)
 	}
+	if known && !every(c.parts, func(pt *part) bool { return pt.endsInTime(start) }) {
+		start = core.Never
+	}
 	return start, known
+}
+
+func (pt *part) endsInTime(start core.Time) bool {
+	return pt.wire.Deadline == 0 || int64(start) <= pt.wire.Deadline-pt.wire.Limit
+}
+
+// forgetRefusals has the combinations tried again whose refusals are old, since a quota may have room by now.
+func (n *negotiator) forgetRefusals(w *workflow) {
+	for _, c := range w.menu.combinations {
+		if c.refusal == c.forgone || !n.reached(w, c.refusedUntil) {
+			continue
+		}
+		c.refusal, c.expires = c.forgone, 0
+		for _, pt := range w.joiners(c.parts) {
+			n.dropCandidate(pt)
+			pt.openings, pt.nudged = openings{}, false
+		}
+		w.hasten()
+	}
 }
 
 // earliest returns the one of some combinations that is known to start first, or nil. An earlier
@@ -63,6 +85,7 @@ func (n *negotiator) reconsider(w *workflow) {
 	if m == nil || w.row.Chosen == nil || w.phase.inRound() || !w.eligible() || n.mayFallBack(w) {
 		return
 	}
+	n.forgetRefusals(w)
 	best := m.present
 	start, known := n.startOf(m.present)
 	if first, at := n.earliest(m.combinations); first != nil && first != best && known && worthMoving(n.env.Now(), start, at) {
@@ -192,7 +215,8 @@ func (n *negotiator) hasOthers(w *workflow, r *round, refusal string) bool {
 	if w.menu == nil {
 		return false
 	}
-	w.menu.combinationAsked(r).refusal = refusal
+	asked := w.menu.combinationAsked(r)
+	asked.refusal, asked.refusedUntil = refusal, n.env.Now().Add(quotedLife)
 	return slices.ContainsFunc(w.menu.combinations, func(c *combination) bool { return c.refusal == "" })
 }
 

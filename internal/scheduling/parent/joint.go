@@ -82,6 +82,7 @@ func (pt *part) runsOn() bool {
 
 // aimByQuotes has a round's quotes stand for the openings that no survey has given yet.
 func (n *negotiator) aimByQuotes(w *workflow, bids []bid) {
+	aimTenant(w, bids)
 	for _, b := range bids {
 		b.part.openings.overhead = b.part.link.holdLength(time.Duration(b.quote.Overhead))
 		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {

@@ -35,8 +35,9 @@ type combination struct {
 	// quoted is what its last quotes came to, which counts until expires.
 	quoted  outlook
 	expires core.Time
-	// refusal says why it can never run, if a child has said so.
-	refusal string
+	// refusal says why it cannot run, if a child has said so. It counts until refusedUntil.
+	refusal      string
+	refusedUntil core.Time
 	// forgone is a refusal that no quote takes back.
 	forgone string
 	// passedUnseen is set if it had no known start when the present one was taken, as in an outage.

@@ -35,6 +35,11 @@ func (p host) SetLimit(id uint64, limit float64) {
 	p.agreeing.dropFallback(w)
 	w.row.Limit, w.row.KeepsLonger = limit, false
 	w.applyChanges()
+	if w.menu != nil {
+		for _, c := range w.menu.combinations {
+			c.expires, c.refusedUntil = 0, 0
+		}
+	}
 	p.agreeing.queueAfresh(w)
 	p.seek(w)
 }

@@ -27,6 +27,8 @@ const (
 	// The clusters plan the slots of the next slotsAhead, but at least two and at most mostSlots.
 	slotsAhead = 8 * 24 * time.Hour
 	mostSlots  = 32
+	// They keep the nodes of laterSlots more, and after those for all the time until the last has ended.
+	laterSlots = 512
 	// reservationsEach bounds an account's.
 	reservationsEach = 16
 	notReserved      = "not reserved: "
@@ -198,14 +200,26 @@ func (g *registry) reservedOn(l *link) (list []*wire.Reserved) {
 		for n := r.first; n < r.end; n++ {
 			own.Begins = append(own.Begins, int64(r.Begin(n)))
 		}
-		if r.end < r.Count() {
-			own.Beyond = int64(r.Begin(r.end))
-		}
 		if len(own.Pieces) > 0 {
+			r.addLater(own, g.env.Now())
 			list = append(list, own)
 		}
 	}
 	return list
+}
+
+// addLater completes a message. A reservation that lasts over ten years counts as endless.
+func (r *reservation) addLater(m *wire.Reserved, now core.Time) {
+	n, far := r.end, r.After(now.Add(10*366*24*time.Hour))
+	for ; n < min(far, r.end+laterSlots); n++ {
+		m.Later = append(m.Later, int64(r.Begin(n)))
+	}
+	if n < r.Count() {
+		m.Beyond = int64(r.Begin(n))
+	}
+	if far == r.Count() {
+		m.End = int64(r.End(far - 1))
+	}
 }
 
 func (g *registry) sendReserve(links ...*link) {

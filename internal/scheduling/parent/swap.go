@@ -40,9 +40,9 @@ func (w *workflow) swaps(r *round) bool {
 	return w.decided() && slices.ContainsFunc(r.bids, func(b bid) bool { return !slices.Contains(w.parts, b.part) })
 }
 
-// partsToSwapTo returns those of the best combination that is worth asking about, or nil.
+// partsToSwapTo returns those of the best combination that is worth asking about, or nil. An urgent workflow stays where it has had victims.
 func (n *negotiator) partsToSwapTo(w *workflow) (best []*part) {
-	if w.spec.Urgent || !n.maySwap(w) || w.slowToCommit() != nil || !n.reachable(w, w.parts) {
+	if w.spec.Urgent && w.evicted() || !n.maySwap(w) || w.slowToCommit() != nil || !n.reachable(w, w.parts) {
 		return nil
 	}
 	bestStart := core.Never

@@ -7,6 +7,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/units"
 )
@@ -81,6 +82,21 @@ func (p *Parent) lodge(w *workflow) bool {
 		w.hasten()
 	}
 	return true
+}
+
+// aimTenant tells the clusters of a tenant that has several from when to keep its room. No survey knows of that room, so only quotes can say.
+func aimTenant(w *workflow, bids []bid) {
+	if !w.isTenant() || len(bids) == 1 {
+		return
+	}
+	var start core.Time
+	for _, b := range bids {
+		start = max(start, b.estimate())
+	}
+	for _, b := range bids {
+		aims := &b.part.link.aims
+		aims.unsent, aims.pressing = append(aims.unsent, &wire.Aim{Job: w.id, Start: int64(start)}), true
+	}
 }
 
 // lodgeParts is lodge for the parts of a job that is only planned. It returns their last start.

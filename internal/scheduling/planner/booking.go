@@ -32,14 +32,30 @@ func (p *Planner) dropBooking(pt *part) {
 	p.host.DeleteBooking(pt.ID)
 }
 
-// MayProlong is like MayStay, and also stops short of any booking that has no hold just now.
-func (p *Planner) MayProlong(take []int32, from, latest int64) int64 {
+// MayProlong is like MayStay, and also stops short of any booking that has no hold just now. A tenant may have its own reservation's idle room.
+func (p *Planner) MayProlong(job uint64, take []int32, from, latest int64) int64 {
+	p.layReservations()
+	if all, i := p.reservations.list, p.reservations.housing(job); i < len(all) {
+		defer lift(p.base, idleOf(all[i:i+1]))()
+	}
 	for _, pt := range p.parts.bookings {
 		if pt.hold == nil && from < pt.NotBefore+pt.Length {
 			latest = min(latest, max(from, pt.NotBefore))
 		}
 	}
 	return p.MayStay(take, from, latest)
+}
+
+// layBookings gives room on a line to the bookings that have no hold, and returns it.
+func (p *Planner) layBookings(line *plan.Timeline, now int64) (spans []Span) {
+	for _, pt := range p.parts.bookings {
+		if from := max(now, pt.NotBefore); pt.hold == nil {
+			s := Span{pt.ID, from, from + pt.Length, asManyAs(p.lots.Needs(pt.Needs), line.Free(from, from+pt.Length, nil), p.capacity)}
+			s.reserve(line)
+			spans = append(spans, s)
+		}
+	}
+	return spans
 }
 
 // RestoreBooking queues a part that an earlier leader saved, unless its hold has done that.

@@ -18,8 +18,8 @@ import (
 // A quota is one cap on this cluster.
 type quota struct {
 	site.Cap
-	// busy counts the nodes of its runs and holds.
-	busy int
+	// busy counts the nodes of its runs and holds, and admitted those of the seats that have passed.
+	busy, admitted int
 	// line is in order, and passed of its seats have passed.
 	line   []*seat
 	passed int
@@ -69,6 +69,22 @@ func (all *quotas) count(nodes int, list ...*quota) {
 // CountNodes adds to the nodes that an owner's runs and preparations have.
 func (q *Queue) CountNodes(owner *Member, nodes int32) {
 	q.quotas.count(int(nodes), q.quotas.of(owner)...)
+}
+
+// RoomUnderCaps returns how many of some more nodes an owner may have, beside all that its caps have admitted.
+func (q *Queue) RoomUnderCaps(owner *Member, nodes int32) int32 {
+	for _, under := range q.quotas.of(owner) {
+		nodes = int32(max(0, min(int(nodes), under.Nodes-under.busy-under.admitted)))
+	}
+	return nodes
+}
+
+// takes is what a seat keeps from the others, once it has passed.
+func (s *seat) takes() int {
+	if s.part != nil && s.part.isAlternative() {
+		return 0
+	}
+	return s.nodes
 }
 
 func (s *seat) compare(other *seat) int {
@@ -162,6 +178,7 @@ func (all *quotas) leave(s *seat, q *quota) {
 // putBack undoes a seat's passing of its quotas, from one on.
 func (all *quotas) putBack(s *seat, stage int) {
 	for ; s.stage > stage; s.stage-- {
+		s.quotas[s.stage-1].admitted -= s.takes()
 		if s.quotas[s.stage-1].passed--; s.stage < len(s.quotas) {
 			all.leave(s, s.quotas[s.stage])
 		}
@@ -197,6 +214,7 @@ func (p *Planner) reviewQuota(q *quota) {
 		if !fits {
 			p.quotas.putBack(s, stage)
 		} else if s.stage == stage {
+			q.admitted += s.takes()
 			if s.stage, q.passed = stage+1, q.passed+1; s.stage < len(s.quotas) {
 				p.quotas.join(s, s.quotas[s.stage])
 			}

@@ -296,7 +296,7 @@ func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	early := int64(now) < held.From
-	if h.Uncleared() || !plan.Enough(needs, idle) || p.robsAnother(h, int64(now)) || early && !p.hasRoomBefore(h, int64(now)) {
+	if h.Uncleared() || !plan.Enough(needs, idle) || p.RobsAnother(h, h.spans, int64(now)) || early && !p.hasRoomBefore(h, int64(now)) {
 		return nil
 	}
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {

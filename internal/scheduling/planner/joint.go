@@ -14,7 +14,10 @@ import (
 // Aim takes a waiting part's joint start.
 func (p *Planner) Aim(m *wire.Aim) {
 	pt := p.parts.byJob[m.Job]
-	if pt == nil || pt.spec.Booked || pt.isTenant() {
+	if pt == nil || pt.spec.Booked {
+		return
+	} else if pt.isTenant() {
+		p.aimTenant(pt, m.Start)
 		return
 	}
 	from := m.Start

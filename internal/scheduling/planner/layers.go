@@ -25,6 +25,8 @@ type layers struct {
 	padded *plan.Timeline
 	// forRuns is what it has for running jobs that may lose a node.
 	forRuns []Span
+	// standIns is by preparation, and in every layer.
+	standIns map[uint64][]Span
 	// yielding has only the preemptible runs, as free nodes.
 	yielding *plan.Timeline
 
@@ -32,7 +34,7 @@ type layers struct {
 }
 
 func newLayers(count int, lots plan.Lots, closed []Span) layers {
-	l := layers{capacity: make([]int32, count), lots: lots, closed: closed}
+	l := layers{capacity: make([]int32, count), lots: lots, closed: closed, standIns: map[uint64][]Span{}}
 	layer := func() *plan.Timeline {
 		t := plan.NewDividedTimeline(l.capacity, lots)
 		swap(t, nil, closed)

@@ -31,7 +31,7 @@ func (p *Planner) layReservations() {
 	}
 	now := int64(p.env.Now())
 	if all.unfit {
-		p.fitReservations(now)
+		p.fitReservations(now, true)
 	}
 	inUse := len(all.tenants) > 0 || slices.ContainsFunc(all.list, func(r *reservation) bool { return r.taken != nil })
 	if !all.stale && (!inUse || all.laidAt == p.version) {
@@ -132,8 +132,9 @@ func idleOf(list []*reservation) (idle []Span) {
 }
 
 // laid returns all that padded has for the reservations.
-func (all *reservations) laid() []Span {
-	spans := idleOf(all.list)
+func (all *reservations) laid() []Span { return append(idleOf(all.list), all.beyond()...) }
+
+func (all *reservations) beyond() (spans []Span) {
 	for _, r := range all.list {
 		spans = append(spans, r.beyond...)
 	}

@@ -165,25 +165,3 @@ func (p *Planner) Open(lot int, until int64) bool {
 	now := int64(p.env.Now())
 	return !slices.ContainsFunc(p.closed, func(s Span) bool { return s.Take[lot] > 0 && s.From < until && now < s.Until })
 }
-
-// TakeBeside returns up to so many idle nodes for a piece that is being prepared, and will have its nodes until a time.
-// It takes none that a hold needs by then. In the classes that it began with, it heeds only those that need them soon:
-// what it keeps there stands in for a node that has failed.
-func (p *Planner) TakeBeside(piece *tuttiv1.Piece, nodes int32, idle []int32, home []bool, soon, until int64) []int32 {
-	now, take := int64(p.env.Now()), make([]int32, len(idle))
-	long, brief := p.base.Free(now, max(now+1, until), nil), p.base.Free(now, max(now+1, soon), nil)
-	for _, room := range [][]int32{long, brief} {
-		for _, class := range p.cluster.Matching(piece) {
-			for _, lot := range p.lots.Needs([]plan.Need{{Nodes: 1, Classes: []int32{class}}})[0].Classes {
-				free := long[lot]
-				if home[class] {
-					free = room[lot]
-				}
-				if n := min(nodes, min(free, idle[lot])-take[lot]); n > 0 && p.Open(int(lot), until) {
-					take[lot], nodes = take[lot]+n, nodes-n
-				}
-			}
-		}
-	}
-	return take
-}

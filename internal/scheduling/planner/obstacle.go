@@ -35,13 +35,20 @@ const (
 	keptAsSpare
 )
 
-// neverYields is the priority of a booking's or a tenant's claim, and of an armed hold's spares.
-const neverYields = core.KeptPriority
+const (
+	// neverYields is the priority of a booking's claim, and of an armed hold's spares.
+	neverYields = core.KeptPriority
+	// yieldsToBookings is that of a tenant's claim.
+	yieldsToBookings = neverYields - 1
+)
 
 // firmness is the priority above which a hold's claims give way.
 func (h *Hold) firmness() int64 {
-	if h.Row.Part.Booked || h.Row.Part.Reservation != "" {
+	switch {
+	case h.Row.Part.Booked:
 		return neverYields
+	case h.Row.Part.Reservation != "":
+		return yieldsToBookings
 	}
 	return h.Row.Part.Priority
 }
@@ -172,11 +179,16 @@ func (s *sweep) overLower(w waiter, at int64) (span Span, way []*obstacle) {
 // jointOverLower is overLower for a part that lacks room at its joint start. For any other it returns nothing.
 func (s *sweep) jointOverLower(w waiter) (span Span, way []*obstacle) {
 	at := max(s.now, w.NotBefore, w.from)
-	if !s.outranks(w.clout) || w.from == 0 || at > s.limit() || s.line.Fits(w.Needs, at, w.Length) {
+	if !s.mayOverlook(w) || w.from == 0 || at > s.limit() || s.line.Fits(w.Needs, at, w.Length) {
 		return Span{}, nil
+	} else if s.mayEvict(w) {
+		return s.firstOverVictims(w.Entry, at), nil
 	}
 	return s.overLower(w, at)
 }
+
+// mayOverlook reports whether anything in the line could give way to an entry.
+func (s *sweep) mayOverlook(w waiter) bool { return s.outranks(w.clout) || s.mayEvict(w) }
 
 // outranks reports whether some obstacle may be below a priority.
 func (s *sweep) outranks(clout int64) bool { return len(s.obstacles) > 0 && clout > s.floor }

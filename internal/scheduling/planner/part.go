@@ -121,7 +121,9 @@ type part struct {
 	firm bool
 	// inRoom is a tenant's pin, of which no pass knows.
 	inRoom []Span
-	pin    []Span
+	// partnersFrom is a tenant's joint start, plan.Never if it has none, or zero if the parent has not said.
+	partnersFrom int64
+	pin          []Span
 	// view is the plan at the part's rank when it was quoted, if the part has a
 	// choice of classes, may keep a spare, or was quoted over lower holds. Those are not in it.
 	view *plan.Timeline

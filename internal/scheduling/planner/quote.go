@@ -146,10 +146,14 @@ func (p *pass) yieldingTo(pt *part) overlooked {
 	if pt.spec.Evicts {
 		return p.evictableFor(pt)
 	}
-	if p.stateOf(pt) != asked {
-		return overlooked{spans: append(p.yieldingToMove(pt), p.planner.overbookedFor(pt)...)}
+	spans := p.planner.overbookedFor(pt)
+	if pt.Priority == core.KeptPriority && pt.hold == nil {
+		spans = append(spans, p.planner.reservations.beyond()...)
 	}
-	spans := append(p.lowerThan(pt.clout()), p.planner.overbookedFor(pt)...)
+	if p.stateOf(pt) != asked {
+		return overlooked{spans: append(p.yieldingToMove(pt), spans...)}
+	}
+	spans = append(p.lowerThan(pt.clout()), spans...)
 	for _, other := range p.planner.parts.pinned {
 		if other.Priority < pt.clout() && !other.spec.Booked {
 			spans = append(spans, other.pin...)

@@ -46,7 +46,7 @@ type reservations struct {
 	// tenants has the parts of each name, oldest first. A part may come before its reservation.
 	tenants    map[string][]*part
 	reviewedAt uint64
-	// resume is pending while a review has left asks unanswered.
+	// resume is pending while a review has left asks unanswered, or has kept room only for a while.
 	resume timers.Timer
 }
 
@@ -140,7 +140,7 @@ func (p *Planner) KeepReservations() {
 }
 
 // fitReservations chooses each slot's lots, and finds what it lacks.
-func (p *Planner) fitReservations(now int64) {
+func (p *Planner) fitReservations(now int64, mayTrade bool) {
 	p.liftReservations()
 	all, line, next := &p.reservations, p.firmLine(now), int64(plan.Never)
 	var lacks []*wire.Lacks_Lack
@@ -153,11 +153,39 @@ func (p *Planner) fitReservations(now int64) {
 			next = min(next, r.slots[0].From)
 		}
 	}
+	if lacks != nil && mayTrade && p.tradeKinds(line) {
+		p.fitReservations(now, false)
+		return
+	}
 	if next != plan.Never {
 		p.timers.Set(&all.timer, core.Time(max(now, next)).Add(fitEvery), func() { all.unfit = true })
 	}
 	all.unfit, all.stale = false, true
 	all.keeper.Fitted(lacks)
+}
+
+// tradeKinds gives other kinds of node to the slots whose own are overbooked in a line, if enough are free, and their
+// tenants have none of those that they would give up. It reports whether there were any.
+func (p *Planner) tradeKinds(line *plan.Timeline) (traded bool) {
+	for _, r := range p.reservations.list {
+		tenants := p.stacked(nil, r.taken)
+		for i, s := range r.slots {
+			s.release(line)
+			free := line.Free(s.From, s.Until, nil)
+			if !within(s.Take, free) {
+				used := tenants.Free(s.From, s.Until, nil)
+				for lot := range used {
+					used[lot] = -used[lot]
+				}
+				if take := takeFrom(p.lots.Needs(r.asked.Needs), free); take != nil && within(used, take) {
+					s.Take, r.Takes[i].Nodes, traded = take, slices.Clone(p.lots.ByClass(take)), true
+					p.reservations.keeper.SaveReservation(r.ChildReservation)
+				}
+			}
+			s.reserve(line)
+		}
+	}
+	return traded
 }
 
 // firmLine has what no reservation may take: all that runs and cannot be preempted, or has been promised.
@@ -167,11 +195,7 @@ func (p *Planner) firmLine(now int64) *plan.Timeline {
 	for _, f := range p.holds.fallbacks {
 		swap(line, nil, f.spans)
 	}
-	for _, pt := range p.parts.bookings {
-		if from := max(now, pt.NotBefore); pt.hold == nil {
-			line.Reserve(from, from+pt.Length, asManyAs(p.lots.Needs(pt.Needs), line.Free(from, from+pt.Length, nil), p.capacity))
-		}
-	}
+	p.layBookings(line, now)
 	return line
 }
 
@@ -204,17 +228,37 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 			r.Takes[i].Nodes, moved = slices.Clone(take), true
 		}
 	}
-	if n := len(r.slots); n > 0 && r.Spec.Beyond != 0 {
-		beyond := Span{From: max(from, r.Spec.Beyond-lead), Until: plan.Never}
-		beyond.Take = p.takeFor(r, r.Takes[n-1].Nodes, line, beyond)
-		r.beyond = []Span{beyond}
-		beyond.reserve(line)
-		beyond.reserve(p.padded)
+	if n := len(r.slots); n > 0 {
+		r.beyond = r.unlisted(from, lead, int64(core.HoldLength(0)+m.Tail))
+	}
+	if n := len(r.beyond); n > 0 {
+		take := p.takeFor(r, r.Takes[len(r.slots)-1].Nodes, line, Span{From: r.beyond[0].From, Until: r.beyond[n-1].Until})
+		for i := range r.beyond {
+			r.beyond[i].Take = take
+		}
+		swap(line, nil, r.beyond)
+		swap(p.padded, nil, r.beyond)
 	}
 	if moved {
 		p.reservations.keeper.SaveReservation(r.ChildReservation)
 	}
 	return lacks
+}
+
+// unlisted returns the times of the slots that follow the listed ones, with their margins. Those that are too many to name count as one.
+func (r *reservation) unlisted(from, lead, tail int64) (spans []Span) {
+	for _, begin := range r.Spec.Later {
+		s := Span{From: max(from, begin-lead), Until: begin + r.Spec.Length + tail}
+		spans, from = append(spans, s), s.Until
+	}
+	if r.Spec.Beyond == 0 {
+		return spans
+	}
+	rest := Span{From: max(from, r.Spec.Beyond-lead), Until: plan.Never}
+	if r.Spec.End != 0 {
+		rest.Until = r.Spec.End + tail
+	}
+	return append(spans, rest)
 }
 
 // takeFor keeps to the nodes of each class that a slot had, if they are free. For any that it lacks, it prefers those that come free before its end.
@@ -272,8 +316,10 @@ func (p *Planner) SlotEnds() (names map[int64]string) {
 		for _, s := range r.slots {
 			names[s.Until] = r.Spec.Name
 		}
-		if r.beyond != nil {
-			names[NoRoom] = r.Spec.Name
+		for _, s := range r.beyond {
+			if names[s.Until] = r.Spec.Name; s.Until == plan.Never {
+				names[NoRoom] = r.Spec.Name
+			}
 		}
 	}
 	return names

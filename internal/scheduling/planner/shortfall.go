@@ -105,9 +105,9 @@ func topUp(needs []plan.Need, own, room []int32) []int32 {
 	return room
 }
 
-// robsAnother reports whether failures have left too few nodes for both a hold and a firmer one that starts
+// RobsAnother reports whether failures have left too few nodes for both a hold, which has some spans, and a firmer one that starts
 // while it runs. Until the first is armed both stay, since the nodes may return.
-func (p *Planner) robsAnother(h *Hold, now int64) bool {
+func (p *Planner) RobsAnother(h *Hold, own []Span, now int64) bool {
 	held := h.Committed()
 	hasRoom := func() bool { return slices.Min(p.base.Free(now, held.Until, nil)) >= 0 }
 	if hasRoom() || !slices.ContainsFunc(p.holds.placed, func(other *Hold) bool { return other.firmness() > h.firmness() }) {
@@ -139,7 +139,7 @@ func (p *Planner) robsAnother(h *Hold, now int64) bool {
 				lifted = append(lifted, lower.spans...)
 			}
 		}
-		return !fitsWithout(lifted) && fitsWithout(append(lifted, h.spans...))
+		return !fitsWithout(lifted) && fitsWithout(append(lifted, own...))
 	})
 }
 

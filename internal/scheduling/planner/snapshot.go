@@ -3,7 +3,6 @@ package planner
 import (
 	"iter"
 	"maps"
-	"slices"
 
 	"tutti/internal/scheduling/plan"
 )
@@ -35,9 +34,6 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
 	s.unlent, s.takes = p.newLoans(now).free, maps.Clone(s.takes)
-	if slices.ContainsFunc(p.clearing.parts, func(pt *part) bool { return pt.hold == nil }) {
-		s.evictable = p.evictable(now)
-	}
 	s.line.Detach()
 	s.walk.Detach()
 	return s

@@ -64,7 +64,11 @@ func (p *Planner) spareFor(job uint64, from int64, c *Claim) []Span {
 	if take[most] = spares; nodes >= spareFrom && p.cluster.HasSlices() {
 		take[most] = max(spares, int32(p.cluster.Classes[slices.Index(p.lots.ByClass(take), spares)].Slices))
 	}
-	return []Span{{job, from, from + c.Lead + int64(core.ArmAhead+core.StartWindow), take}}
+	until := from + c.Lead + int64(core.ArmAhead+core.StartWindow)
+	if c.Prolog {
+		until += min(c.Tail, int64(p.LongestTail())) // Spares have epilogs, but no grace.
+	}
+	return []Span{{job, from, until, take}}
 }
 
 // within reports whether some nodes of each lot are among the free ones.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/scheduling/fairshare"
@@ -52,6 +53,9 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.loans, s.slips, s.takes = p.newLoans(now), false, p.parts.takes
 	s.obstacles = p.obstaclesFor(p.topClout())
 	s.evictable, s.lent = evictable{}, p.reservations.lentTo(&p.index)
+	if slices.ContainsFunc(p.clearing.parts, func(pt *part) bool { return pt.hold == nil }) {
+		s.evictable = p.evictable(now)
+	}
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
 

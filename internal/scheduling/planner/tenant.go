@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
 )
 
 // Passes skip the tenants, which are served from their reservation's room, oldest first. In each slot the first that
 // has not started may hold any start. The others have their turn when they can start as soon as the slot lets them.
+// Each that waits keeps its first room from the younger ones, in a later slot if it must.
 
 // mostTenants bounds those of one slot that a review looks at unasked.
 const mostTenants = 256
@@ -128,10 +130,10 @@ type letting struct {
 	// victims and line are found when first needed. The line is that of the tenants that have no hold, and has kept.
 	victims []Span
 	line    *plan.Timeline
-	// kept is the room that tenants keep while the parent decides.
+	// kept is the room that tenants keep while they wait, or the parent decides.
 	kept []Span
-	// cutShort is set if some ask was left for the next batch.
-	cutShort bool
+	// againAt is when another review is due with no other change, or zero.
+	againAt int64
 }
 
 func (p *Planner) newLetting(name string) *letting {
@@ -140,6 +142,11 @@ func (p *Planner) newLetting(name string) *letting {
 		l.reservation = p.reservations.list[l.age]
 	}
 	return l
+}
+
+func (p *Planner) aimTenant(pt *part, start int64) {
+	pt.partnersFrom = start
+	p.version++
 }
 
 // slotOf returns the first in which a part could end, or -1.
@@ -169,8 +176,8 @@ func (l *letting) lineFor(pt *part, overVictims bool) *plan.Timeline {
 	return line
 }
 
-// earliest returns the first room that a tenant has in a slot. It has no take if there is none.
-func (l *letting) earliest(pt *part, s *slot) Span {
+// earliest returns the first room that a tenant has in a slot, from a time on. It has no take if there is none.
+func (l *letting) earliest(pt *part, s *slot, from int64) Span {
 	line := l.line
 	if line == nil || pt.hold != nil {
 		line = l.lineFor(pt, pt.seeksVictims())
@@ -178,7 +185,7 @@ func (l *letting) earliest(pt *part, s *slot) Span {
 	if pt.hold == nil {
 		l.line = line
 	}
-	first, last := max(l.now, pt.NotBefore), s.Until-pt.Length
+	first, last := max(l.now, pt.NotBefore, from), s.Until-pt.Length
 	at, ok := line.Earliest(pt.Needs, first, last, pt.Length)
 	if !ok || first > last {
 		return Span{}
@@ -193,14 +200,15 @@ func (p *Planner) reviewTenants() {
 	if p.layReservations(); all.reviewedAt == p.version || all.list == nil && len(all.tenants) == 0 {
 		return
 	}
-	wanted := map[*slot]int{}
+	wanted, againAt := map[*slot]int{}, int64(0)
 	p.NextStage()
 	for _, name := range slices.Sorted(maps.Keys(all.tenants)) {
 		l := p.newLetting(name)
 		l.review(slices.Clone(all.tenants[name]), wanted)
-		if l.cutShort {
-			p.timers.Set(&all.resume, p.env.Now().Add(time.Millisecond), func() { all.reviewedAt = 0 })
-		}
+		againAt = earlierOf(againAt, l.againAt)
+	}
+	if againAt != 0 {
+		p.timers.Set(&all.resume, max(core.Time(againAt), p.env.Now().Add(time.Millisecond)), func() { all.reviewedAt = 0 })
 	}
 	var lent []Span
 	for _, r := range all.list {
@@ -236,18 +244,52 @@ func (l *letting) review(tenants []*part, wanted map[*slot]int) {
 		if waits {
 			wanted[s]++
 		}
+		reserves := h == nil && !pt.isAlternative() && !pt.ask.GetDry() && wanted[s] <= mostTenants
+		kept := pt.state == pinned
 		if pt.state == asked || waits && wanted[s] <= mostTenants && (pt.state == watching || pt.state == offered) {
 			if h == nil || l.MayStep() {
-				l.serve(pt, s, wanted[s] == 1)
+				kept = l.serve(pt, s, wanted[s] == 1)
 			}
-			l.cutShort = l.cutShort || pt.state == asked
+			if pt.state == asked { // It is left for the next batch.
+				l.againAt = l.now
+			}
+		}
+		if reserves && !kept {
+			l.reserve(pt, i, wanted)
 		}
 	}
 }
 
-// serve quotes or nudges for a tenant, and keeps the room for that.
-func (l *letting) serve(pt *part, s *slot, first bool) {
-	room, h := l.earliest(pt, s), pt.hold
+// reserve keeps a waiting tenant's first room, from some slot on. It keeps none for one that has had its turn, if its partners have no start or have missed it.
+func (l *letting) reserve(pt *part, first int, wanted map[*slot]int) {
+	from := pt.partnersFrom
+	if from != 0 && !pt.state.inLine() {
+		if from == plan.Never || from+int64(overdue) <= l.now {
+			return
+		}
+		l.againAt = earlierOf(l.againAt, from+int64(overdue))
+	} else if from == plan.Never {
+		from = 0
+	}
+	for i := first; i < len(l.slots); i++ {
+		if room := l.earliest(pt, &l.slots[i], from-pt.Lead()); room.Take != nil {
+			if l.keep(room); i > first {
+				wanted[&l.slots[i]]++
+			}
+			return
+		}
+	}
+}
+
+func (l *letting) keep(spans ...Span) {
+	if l.kept = append(l.kept, spans...); l.line != nil {
+		swap(l.line, nil, spans)
+	}
+}
+
+// serve quotes or nudges for a tenant, and reports whether it keeps room for that.
+func (l *letting) serve(pt *part, s *slot, first bool) bool {
+	room, h := l.earliest(pt, s, 0), pt.hold
 	clearBy := clearByOf(l.victims, room.From, l.now)
 	turn := room.Take != nil && (first || h != nil || room.From <= pt.NotBefore || clearBy != 0)
 	pt.inRoom = []Span{room}
@@ -256,7 +298,11 @@ func (l *letting) serve(pt *part, s *slot, first bool) {
 	}
 	switch {
 	case pt.state == asked && !turn:
-		l.answer(pt, &wire.Quote{Job: pt.spec.Job, Reason: whyNoRoom(s)})
+		q := &wire.Quote{Job: pt.spec.Job, Reason: whyNoRoom(s)}
+		if room.Take != nil {
+			q.Estimate = pt.StartFor(room.From, l.now)
+		}
+		l.answer(pt, q)
 	case pt.state == asked:
 		line := l.line
 		if h != nil {
@@ -267,15 +313,14 @@ func (l *letting) serve(pt *part, s *slot, first bool) {
 		q.Serial, q.KeptUntil, q.ClearBy = l.parts.quotes, room.From+pt.Lead(), clearBy
 		l.answer(pt, q)
 	case !turn, h != nil && !pt.gainsEnough(h.Committed(), room.From, l.now):
-		return
+		return false
 	case pt.state == watching:
 		l.offerTurn(pt)
 	}
 	if pt.state.keepsStart() {
-		if l.kept = append(l.kept, pt.inRoom...); l.line != nil {
-			swap(l.line, nil, pt.inRoom)
-		}
+		l.keep(pt.inRoom...)
 	}
+	return pt.state.keepsStart()
 }
 
 func whyNoRoom(s *slot) string {
@@ -327,7 +372,11 @@ func (p *Planner) chooseInRoom(pt *part, start int64) *Claim {
 	from := max(span.From, int64(p.env.Now()))
 	for _, overVictims := range []bool{false, pt.seeksVictims()} {
 		line := l.roomToChoose(pt, overVictims)
-		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), line.Free(from, span.Until, nil)); claim.Take != nil {
+		free := line.Free(from, span.Until, nil)
+		if pt.hold == nil && len(pt.inRoom) == 1 && within(pt.inRoom[0].Take, free) {
+			free = slices.Clone(pt.inRoom[0].Take) // Older tenants may have reserved the other kinds.
+		}
+		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), free); claim.Take != nil {
 			claim.NoSpare = !p.hasSpare(line, from, claim)
 			return claim
 		}

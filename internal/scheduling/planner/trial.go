@@ -123,6 +123,9 @@ func (p *Planner) yieldToPriority(now core.Time) {
 // open lists the plaintiffs, and adds up their breadths.
 func (t *trial) open(p *Planner, now int64) (breadth int) {
 	t.beginPlan(p, now)
+	for _, s := range p.awaitingVictims(nil) { // The line has those nodes twice.
+		t.line.Release(s.From, s.Until, s.Take)
+	}
 	t.bare.Borrow(p.running, now)
 	t.plaintiffs, t.verdicts = t.plaintiffs[:0], t.verdicts[:0]
 	for e := t.next(); e != nil && t.outranks(e.Priority) && len(t.plaintiffs) < mostDisplacers; e = t.next() {
@@ -152,6 +155,14 @@ func (t *trial) judge() {
 
 // hear reserves a plaintiff, once the obstacles that it displaces are off the line.
 func (t *trial) hear(pl plaintiff) {
+	if lent := t.lent; t.borrows(pl.family) {
+		for _, s := range lent {
+			t.bare.Release(s.From, s.Until, s.Take)
+		}
+		t.asBorrower(func() { t.hear(pl) })
+		swap(&t.bare.Timeline, nil, lent)
+		return
+	}
 	var way []*obstacle
 	switch {
 	case pl.displacesAt == plan.Never:
@@ -178,7 +189,7 @@ func (p *Planner) enforce(verdicts []verdict) {
 	now := int64(p.env.Now())
 	for _, v := range verdicts {
 		switch row := v.hold.Row; {
-		case row.Part.Priority != v.priority, v.kind == claimed && (row.Tentative != nil || row.Committed != v.claim):
+		case row.Part.Priority != v.priority && v.hold.firmness() != v.priority, v.kind == claimed && (row.Tentative != nil || row.Committed != v.claim):
 		case v.from > now && v.spans[0].From > v.from:
 			p.replanIn(time.Duration(v.from - now))
 		default:

@@ -249,6 +249,7 @@ func (p *Planner) heldRoom(now int64, yield func(spans []Span, decided bool)) {
 		yield(h.spare, true)
 	}
 	yield(p.forRuns, true)
+	yield(p.standInRoom(), false)
 	for _, f := range p.holds.fallbacks {
 		yield(f.spans, false)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // A part that evicts is planned as if every preemptible run ended after its grace. The invariants:
-//  1. Its quotes, openings and moves have those runs lifted. No other entry counts on their nodes before they are told to stop.
+//  1. Its quotes, openings, reserved start and moves have those runs lifted. No other entry counts on their nodes before they are told to stop.
 //  2. Its hold is laid in full, over the runs. The plan is overbooked until the hold is cleared, so nothing new
 //     starts there, and a node that comes free by itself spares a victim.
 //  3. It displaces no hold.
@@ -123,6 +123,21 @@ func (s *sweep) overVictims(victims evictable, look func()) {
 	} else {
 		s.line.With(&s.overlay, victims.line, look)
 	}
+}
+
+func (s *sweep) mayEvict(w waiter) bool {
+	return len(s.evictable.spans) > 0 && w.part != nil && w.part.spec.Evicts
+}
+
+// firstOverVictims returns a waiting part's first room from a time on. Like its hold, that overbooks the line.
+func (s *sweep) firstOverVictims(e *Entry, from int64) (room Span) {
+	s.overVictims(s.evictable, func() {
+		if at, ok := s.line.Earliest(e.Needs, from, s.limit(), e.Length); ok {
+			room = Span{Job: e.ID, From: at, Until: at + e.Length}
+			room.Take, _ = s.line.Take(e.Needs, at, e.Length, nil)
+		}
+	})
+	return room
 }
 
 // awaitingVictims returns as much of the other holds that have yet to be cleared as victims can make room for.

@@ -193,7 +193,7 @@ func (p *pass) findOwn(pt *part) int64 {
 // keepOverLower reserves a part's joint start beside the spans that it has, if lower holds are all that is in
 // the way, and reports whether they are. Until those have yielded, no lower job may take the rest of its nodes.
 func (p *pass) keepOverLower(w waiter, own ...Span) bool {
-	if !p.outranks(w.clout) || w.from > p.lastStart(w.family) {
+	if !p.mayOverlook(w) || w.from > p.lastStart(w.family) {
 		return false
 	}
 	swap(&p.line.Timeline, own, nil)
