@@ -62,6 +62,7 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 		d.taskSets = append(d.taskSets, p.taskSets...)
 	}
 	d.stop = sync.OnceFunc(func() {
+		d.hub.stopping()
 		tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}})
 		j.partners.leave()
 	})
@@ -84,6 +85,7 @@ func (d *driver) conclude(connected bool) (int, error) {
 	if connected {
 		d.run(signals)
 		d.hub.concluded(d.parts)
+		d.settleBlame()
 	}
 	if d.caught == 0 && len(d.lost) > 0 {
 		d.linger(signals)
@@ -278,6 +280,19 @@ func (d *driver) collapsed(c *collapse) {
 	if !slices.ContainsFunc(d.errs, func(err error) bool { return !errors.Is(err, errPartEnded) }) && d.collapse == nil && d.caught == 0 {
 		d.collapse = c
 		time.AfterFunc(notice, d.stop)
+	}
+}
+
+// settleBlame is for when all the tasks have been heard. The hub calls the driver, so it is not called under the driver's lock.
+func (d *driver) settleBlame() {
+	d.mu.Lock()
+	heard := d.collapse
+	d.mu.Unlock()
+	if heard != nil {
+		cause := d.hub.blame(heard)
+		d.mu.Lock()
+		d.collapse = cause
+		d.mu.Unlock()
 	}
 }
 

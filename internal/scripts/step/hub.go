@@ -29,6 +29,9 @@ type hub struct {
 	first   *member
 	worlds  int
 	running int
+	// gone has the ranks that exited before the step was stopped, in the order of that news.
+	gone    []*member
+	stopped bool
 }
 
 // A member is one rank's part in wire-up.
@@ -38,6 +41,7 @@ type member struct {
 	protocol wire.WireUp_Protocol
 	// joins and leaves count its calls of MPI_Init and MPI_Finalize.
 	joins, leaves int
+	aborted       bool
 	// code is nil until it has exited.
 	code *int
 }
@@ -78,6 +82,7 @@ func (h *hub) hear(from *taskSet, news *wire.WireUp) {
 	case *wire.WireUp_Left:
 		m.leaves = m.joins
 	case *wire.WireUp_Abort_:
+		m.aborted = true
 		h.collapsed(&collapse{fmt.Errorf("%s %s", m, body.Abort.Cause), cmp.Or(int(uint8(body.Abort.Code)), 1)})
 	case *wire.WireUp_Barrier_:
 		h.arrive(from, m.protocol, body.Barrier)
@@ -135,7 +140,44 @@ func (h *hub) exited(rank int32, code int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ranks[rank].code, h.running = &code, h.running-1
+	if !h.stopped {
+		h.gone = append(h.gone, &h.ranks[rank])
+	}
 	h.miss(&h.ranks[rank])
+}
+
+// stopping notes that any later exit may be the step's own doing.
+func (h *hub) stopping() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stopped = true
+}
+
+// blame returns the true cause of a collapse. Ranks that feel a crash abort or exit, and their news
+// can outrun that of the crash.
+func (h *hub) blame(heard *collapse) *collapse {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, m := range h.gone {
+		if m.crashed() && h.omitted(m) != "" {
+			crash := h.absence(m)
+			if crash.cause.Error() != heard.cause.Error() {
+				crash.cause = fmt.Errorf("%w; also, %w", crash.cause, heard.cause)
+			}
+			return crash
+		}
+	}
+	return heard
+}
+
+// crashed reports whether a rank died of a signal, other than those with which a library or a launcher answers another rank's end.
+func (m *member) crashed() bool {
+	sig := syscall.Signal(*m.code - 128)
+	return !m.aborted && sig > 0 && sig < 32 && sig != syscall.SIGPIPE && sig != syscall.SIGABRT && sig != syscall.SIGTERM
+}
+
+func (h *hub) absence(m *member) *collapse {
+	return &collapse{fmt.Errorf("%s exited with code %d before %s, so the other ranks were stopped", m, *m.code, h.omitted(m)), max(1, *m.code)}
 }
 
 // concluded explains the ends that an MPI library causes without a word.
@@ -187,8 +229,8 @@ func (h *hub) miss(m *member) {
 	time.AfterFunc(wait, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if call := h.omitted(m); call != "" && h.running > 0 {
-			h.collapsed(&collapse{fmt.Errorf("%s exited with code %d before %s, so the other ranks were stopped", m, *m.code, call), max(1, *m.code)})
+		if h.omitted(m) != "" && h.running > 0 {
+			h.collapsed(h.absence(m))
 		}
 	})
 }
