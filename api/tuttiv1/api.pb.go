@@ -2616,8 +2616,11 @@ type Event struct {
 	// Nodes are that attempt's, as in Summary, if the job is the parent's.
 	Nodes []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Cpus and gpus are that attempt's, as in Summary.
-	Cpus          []int64 `protobuf:"varint,160,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
-	Gpus          []int64 `protobuf:"varint,161,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	Cpus []int64 `protobuf:"varint,160,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Gpus []int64 `protobuf:"varint,161,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	// So are portions. NodeSeconds has what each piece was charged for it.
+	Portions      []float64 `protobuf:"fixed64,1470,rep,packed,name=portions,proto3" json:"portions,omitempty"`
+	NodeSeconds   []float64 `protobuf:"fixed64,1471,rep,packed,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2704,6 +2707,20 @@ func (x *Event) GetCpus() []int64 {
 func (x *Event) GetGpus() []int64 {
 	if x != nil {
 		return x.Gpus
+	}
+	return nil
+}
+
+func (x *Event) GetPortions() []float64 {
+	if x != nil {
+		return x.Portions
+	}
+	return nil
+}
+
+func (x *Event) GetNodeSeconds() []float64 {
+	if x != nil {
+		return x.NodeSeconds
 	}
 	return nil
 }
@@ -7278,7 +7295,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12\x1a\n" +
 	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJobB\x0f\n" +
-	"\r_node_seconds\"\xad\x01\n" +
+	"\r_node_seconds\"\xee\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -7287,7 +7304,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05where\x18\x05 \x01(\tR\x05where\x12\x14\n" +
 	"\x05nodes\x18\x06 \x03(\tR\x05nodes\x12\x13\n" +
 	"\x04cpus\x18\xa0\x01 \x03(\x03R\x04cpus\x12\x13\n" +
-	"\x04gpus\x18\xa1\x01 \x03(\x03R\x04gpus\"\x83\x01\n" +
+	"\x04gpus\x18\xa1\x01 \x03(\x03R\x04gpus\x12\x1b\n" +
+	"\bportions\x18\xbe\v \x03(\x01R\bportions\x12\"\n" +
+	"\fnode_seconds\x18\xbf\v \x03(\x01R\vnodeSeconds\"\x83\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +
