@@ -782,8 +782,10 @@ func (x *ScriptPart) GetBytes() []byte {
 
 // DismissNodes has those that no share has tidied, and is answered likewise.
 type DismissNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// ExitCode is that of the script which last used them, for their epilogs.
+	ExitCode      int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *DismissNodes) GetNodes() []int32 {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *DismissNodes) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
 }
 
 // NodeSteps is some nodes that are at one step.
@@ -2582,7 +2591,9 @@ type Checked struct {
 	// Nodes lists those that have the trouble, unless all of the agent's do.
 	Nodes []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Mounts is a digest of the file systems under the launch's paths. It is zero if no user could have caused the trouble.
-	Mounts        uint64 `protobuf:"fixed64,4,opt,name=mounts,proto3" json:"mounts,omitempty"`
+	Mounts uint64 `protobuf:"fixed64,4,opt,name=mounts,proto3" json:"mounts,omitempty"`
+	// Turns has the places on the way to those paths at which a user has put a link, or could have.
+	Turns         []*Checked_Turn `protobuf:"bytes,5,rep,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2643,6 +2654,13 @@ func (x *Checked) GetMounts() uint64 {
 		return x.Mounts
 	}
 	return 0
+}
+
+func (x *Checked) GetTurns() []*Checked_Turn {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
 }
 
 // Receipt is word of a script's exit with 0, left in its working folder because no scheduler had saved it.
@@ -3495,6 +3513,59 @@ func (x *Shed) GetFrozenFor() int64 {
 	return 0
 }
 
+type Checked_Turn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are digests. Target is zero if nothing is there.
+	Place         uint64 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
+	Target        uint64 `protobuf:"fixed64,2,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked_Turn) Reset() {
+	*x = Checked_Turn{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked_Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked_Turn) ProtoMessage() {}
+
+func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked_Turn.ProtoReflect.Descriptor instead.
+func (*Checked_Turn) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *Checked_Turn) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Checked_Turn) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
 // An Origin is as much of a StartShare as a restored cluster needs to take the share over.
 type ShareState_Origin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3513,7 +3584,7 @@ type ShareState_Origin struct {
 
 func (x *ShareState_Origin) Reset() {
 	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3596,7 @@ func (x *ShareState_Origin) String() string {
 func (*ShareState_Origin) ProtoMessage() {}
 
 func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,9 +3707,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"A\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x91\x02\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x1b\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\x91\x02\n" +
 	"\tNodeSteps\x12$\n" +
 	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
@@ -3782,12 +3854,16 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\rTroublesSaved\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x06R\anumbers\">\n" +
 	"\fCheckMachine\x12.\n" +
-	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"v\n" +
+	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"\xdc\x01\n" +
 	"\aChecked\x12\x19\n" +
 	"\x05share\x18\x01 \x01(\x06H\x00R\x05share\x88\x01\x01\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x16\n" +
-	"\x06mounts\x18\x04 \x01(\x06R\x06mountsB\b\n" +
+	"\x06mounts\x18\x04 \x01(\x06R\x06mounts\x12.\n" +
+	"\x05turns\x18\x05 \x03(\v2\x18.tutti.wire.Checked.TurnR\x05turns\x1a4\n" +
+	"\x04Turn\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x06R\x06targetB\b\n" +
 	"\x06_share\"\x99\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -3908,7 +3984,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),             // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
@@ -3948,16 +4024,17 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Greeting)(nil),          // 35: tutti.wire.Greeting
 	(*ShareState)(nil),        // 36: tutti.wire.ShareState
 	(*Shed)(nil),              // 37: tutti.wire.Shed
-	(*ShareState_Origin)(nil), // 38: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 39: tutti.wire.Visit
-	(*Task)(nil),              // 40: tutti.wire.Task
-	(*Meeting)(nil),           // 41: tutti.wire.Meeting
-	(*NodeList)(nil),          // 42: tutti.wire.NodeList
-	(*Place)(nil),             // 43: tutti.wire.Place
-	(Outcome)(0),              // 44: tutti.wire.Outcome
-	(*Signals)(nil),           // 45: tutti.wire.Signals
-	(*End)(nil),               // 46: tutti.wire.End
-	(Wish)(0),                 // 47: tutti.wire.Wish
+	(*Checked_Turn)(nil),      // 38: tutti.wire.Checked.Turn
+	(*ShareState_Origin)(nil), // 39: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 40: tutti.wire.Visit
+	(*Task)(nil),              // 41: tutti.wire.Task
+	(*Meeting)(nil),           // 42: tutti.wire.Meeting
+	(*NodeList)(nil),          // 43: tutti.wire.NodeList
+	(*Place)(nil),             // 44: tutti.wire.Place
+	(Outcome)(0),              // 45: tutti.wire.Outcome
+	(*Signals)(nil),           // 46: tutti.wire.Signals
+	(*End)(nil),               // 47: tutti.wire.End
+	(Wish)(0),                 // 48: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -3976,7 +4053,7 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
 	28, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	39, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	40, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
 	34, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
 	20, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
@@ -3988,16 +4065,16 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	36, // 25: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 26: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 27: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	40, // 28: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	41, // 28: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	13, // 29: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	15, // 30: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	41, // 31: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	42, // 31: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	16, // 32: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
 	17, // 33: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	42, // 34: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	43, // 35: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	43, // 34: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	44, // 35: tutti.wire.Roster.places:type_name -> tutti.wire.Place
 	22, // 36: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	44, // 37: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	45, // 37: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
 	35, // 38: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
 	36, // 39: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
 	30, // 40: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
@@ -4009,23 +4086,24 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	9,  // 46: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
 	6,  // 47: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
 	14, // 48: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	40, // 49: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	36, // 50: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	17, // 51: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	45, // 52: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 53: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	44, // 54: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	17, // 55: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	46, // 56: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	37, // 57: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	47, // 58: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	38, // 59: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	13, // 60: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 49: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	41, // 50: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	36, // 51: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	17, // 52: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	46, // 53: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 54: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	45, // 55: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	17, // 56: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	47, // 57: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	37, // 58: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	48, // 59: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	39, // 60: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	13, // 61: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4065,7 +4143,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -940,11 +940,13 @@ func (x *Terminal) GetColumns() int32 {
 // of a list are each followed by a NUL.
 type Launch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Tasks []*Launch_Member       `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Args  []byte                 `protobuf:"bytes,2,opt,name=args,proto3" json:"args,omitempty"`
-	Env   []byte                 `protobuf:"bytes,3,opt,name=env,proto3" json:"env,omitempty"`
-	Dir   []byte                 `protobuf:"bytes,4,opt,name=dir,proto3" json:"dir,omitempty"`
-	Umask int32                  `protobuf:"varint,5,opt,name=umask,proto3" json:"umask,omitempty"`
+	// Grace is the job's, if it has asked for one.
+	Grace int64            `protobuf:"varint,1100,opt,name=grace,proto3" json:"grace,omitempty"`
+	Tasks []*Launch_Member `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Args  []byte           `protobuf:"bytes,2,opt,name=args,proto3" json:"args,omitempty"`
+	Env   []byte           `protobuf:"bytes,3,opt,name=env,proto3" json:"env,omitempty"`
+	Dir   []byte           `protobuf:"bytes,4,opt,name=dir,proto3" json:"dir,omitempty"`
+	Umask int32            `protobuf:"varint,5,opt,name=umask,proto3" json:"umask,omitempty"`
 	// Limits are soft resource limits, by Linux's numbers.
 	Limits     map[int32]uint64 `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Unbuffered bool             `protobuf:"varint,7,opt,name=unbuffered,proto3" json:"unbuffered,omitempty"`
@@ -992,6 +994,13 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Launch) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -2135,8 +2144,9 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x05R\x04rows\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\x05R\acolumns\"\xcf\x04\n" +
-	"\x06Launch\x12/\n" +
+	"\acolumns\x18\x02 \x01(\x05R\acolumns\"\xe6\x04\n" +
+	"\x06Launch\x12\x15\n" +
+	"\x05grace\x18\xcc\b \x01(\x03R\x05grace\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
 	"\x03env\x18\x03 \x01(\fR\x03env\x12\x10\n" +
