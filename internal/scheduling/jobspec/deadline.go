@@ -3,6 +3,7 @@ package jobspec
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -62,4 +63,21 @@ func Hopeless(spec *tuttiv1.JobSpec, now core.Time) error {
 	late := max(now, core.TimeOf(spec.Begin)).Add(limit).Sub(core.TimeOf(spec.Deadline))
 	return connect.Errorf(connect.CodeFailedPrecondition, "its limit of %s would take it %s past its deadline, even from its earliest start; nothing was submitted",
 		units.FormatDuration(limit), units.FormatDuration((late + time.Second - 1).Truncate(time.Second)))
+}
+
+// NoTimeToStageIn refuses a checked workflow whose first promise, which allows for all of its prepare_limit, would be too late for its deadline.
+func NoTimeToStageIn(spec *tuttiv1.JobSpec, now core.Time) error {
+	var lead float64
+	for i := range spec.Pieces {
+		shortest := math.Inf(1)
+		for option := range EveryOption(spec.Pieces[i : i+1]) {
+			shortest = min(shortest, option.PrepareLimit)
+		}
+		lead = max(lead, shortest)
+	}
+	if lead == 0 || now.Add(core.DurationOf(lead)) <= LastStart(spec) {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition, "its prepare_limit of %s and its limit of %s would take it past its deadline: shorten one of them; nothing was submitted",
+		units.FormatDuration(core.DurationOf(lead)), units.FormatDuration(ShortestLimit(spec)))
 }

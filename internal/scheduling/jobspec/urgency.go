@@ -56,12 +56,12 @@ func MayBeUrgent(s *site.Site, spec *tuttiv1.JobSpec, inUse float64) error {
 	return nil
 }
 
-// MostNodeSeconds returns what a job, or one task of an array, uses if each piece runs to its limit as its largest option.
+// MostNodeSeconds returns what a job, or one task of an array, uses if each piece and its stage-in run to their limits, as its largest option.
 func MostNodeSeconds(spec *tuttiv1.JobSpec) (seconds float64) {
 	for i := range spec.Pieces {
 		var most float64
 		for option := range EveryOption(spec.Pieces[i : i+1]) {
-			most = max(most, float64(max(option.Nodes, option.MaxNodes))*cmp.Or(option.Limit, LimitOf(spec, spec.Pieces[i])))
+			most = max(most, float64(max(option.Nodes, option.MaxNodes))*(cmp.Or(option.Limit, LimitOf(spec, spec.Pieces[i]))+cmp.Or(option.PrepareLimit, spec.Pieces[i].PrepareLimit)))
 		}
 		seconds += most
 	}

@@ -94,6 +94,9 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 	err := cmp.Or(jobspec.Hopeless(spec, l.env.Now()), jobspec.OverCap(l.site, spec),
 		jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User)), l.overweight(spec), l.backlog(spec))
+	if err == nil && l.group == core.ParentGroup {
+		err = jobspec.NoTimeToStageIn(spec, l.env.Now())
+	}
 	if err == nil && jobspec.Crosses(spec.Pieces) {
 		err = l.MayCross(spec)
 	}
