@@ -16,4 +16,4 @@ The fleet hears it as it would the silent agent, so every rule for late word app
 **What stays open.** With no folder that two machines share, or a cut from the file system too, the schedulers and every other machine have had the same messages as after a death ([bug 003](bug-003-completed-but-unheard.md)).
 Nobody looks if the schedulers are away for all of those 16 s. A pilot on Slurm leaves only its own receipt, with Slurm.
 
-**Test.** `TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain` and `TestAReceiptBringsARequestForAHold`.
+**Test.** `TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain` and `TestAReceiptBringsARequestForAHold`. `TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain` is expected to fail.

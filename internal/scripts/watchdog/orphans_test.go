@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -143,6 +145,13 @@ func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing
 	if !alive(daemon) || !strings.Contains(end.Unfit, "may be left") || !named() {
 		t.Errorf("the end is %v, and the next agent finds %v", end, r.scripts.checkEmpty())
 	}
+	t.Run("it is stopped", func(t *testing.T) {
+		var wrong error
+		if alive(daemon) {
+			wrong = errors.New("its job may run again, and it is still there")
+		}
+		knownbug.Expect(t, "E6: a daemon that sheds every mark", wrong)
+	})
 	r.send(syscall.SIGKILL, daemon)
 	r.eventually("the machine is fit again", func() bool { return !named() })
 }

@@ -1,0 +1,59 @@
+package watchdog
+
+import (
+	"errors"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
+)
+
+func TestKnownAScriptThatWakesPastItsFenceRunsUntilItsWatchdogDoes(t *testing.T) {
+	r := newRig(t, ticking)
+	r.order.Fence = int64(Now().Add(time.Hour))
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	watchdog := r.watchdogPid()
+	r.send(syscall.SIGSTOP, watchdog)
+	defer r.send(syscall.SIGCONT, watchdog)
+	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true})
+	var wrong error
+	for before, end := r.ticks(), Now().Add(patience); wrong == nil && Now() < end; time.Sleep(killRetry) {
+		if r.ticks() > before {
+			wrong = errors.New("it went on writing")
+		}
+	}
+	knownbug.Expect(t, "E3: a machine that wakes past its fence", wrong)
+}
+
+func TestKnownWhatAScriptStartsThroughAServerOutlivesIt(t *testing.T) {
+	r := newRig(t, "echo > asked; "+awaitsEnd)
+	r.scripts.Start(r.order)
+	r.eventually("it has asked", func() bool { return r.file("asked") != "" })
+	login := exec.CommandContext(t.Context(), "sleep", "600") // The test plays sshd.
+	if err := login.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = login.Wait() })
+	r.write("end", "")
+	var wrong error
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); alive(login.Process.Pid) && end.Unfit == "" {
+		wrong = errors.New("its node is free, and the command runs on")
+	}
+	knownbug.Expect(t, "E5: what a script starts by ssh", wrong)
+}
+
+func TestKnownAnotherProgramCanTakeAScriptsPort(t *testing.T) {
+	_, port := startUnbound(t)
+	var wrong error
+	for end := Now().Add(patience); wrong == nil && Now() < end; time.Sleep(killRetry) {
+		if isFree(port) {
+			wrong = errors.New("another program could bind it")
+		}
+	}
+	knownbug.Expect(t, "E51: another program takes TUTTI_PORT", wrong)
+}

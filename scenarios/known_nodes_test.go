@@ -1,0 +1,29 @@
+package scenarios
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+func TestKnownAJobThatRunsOnceFailsForAMachineThatIsFrozenPastItsLimit(t *testing.T) {
+	withOnce(t, "frozen", hour, func(s *stage, _ tuttiv1.State) {
+		s.silence(trace.Isolate, s.nodeOf("j", 0), 2*hour+7*minute)
+		s.RunUntil(2*hour + 11*minute)
+		j := s.get("j").Summary
+		knownbug.Expect(s.t, "E12: frozen past its limit", errorIf(j.State == tuttiv1.State_STATE_FAILED, "%s", j.Reason))
+	})
+}
+
+func TestKnownASickRackHasItsFirstUsersJobHeld(t *testing.T) {
+	s := newStage(t, 64, sim.Options{})
+	s.send(0, prolog("a[1-64]", 1, 2))
+	s.send(0, ailing("a[17-64]", "prolog"))
+	s.send(1, job("j", "jo", 10, on("a", 1)))
+	s.RunUntil(3 * minute)
+	j := s.get("j").Summary
+	knownbug.Expect(t, "E45: whose fault a prolog's failure is", errorIf(j.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES, "%s", j.Reason))
+}
