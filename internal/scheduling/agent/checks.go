@@ -34,7 +34,7 @@ func (a *Agent) checkMachine(launch *wire.StartShare) {
 		launch = a.retest.launch
 	}
 	done := func(found *wire.Checked) {
-		answer.Trouble, answer.Mounts = found.Trouble, found.Mounts
+		answer.Trouble, answer.Mounts, answer.Turns = found.Trouble, found.Mounts, found.Turns
 		if own && found.Trouble != "" {
 			a.retest = retest{launch, found.Mounts, a.env.Now().Add(retestFor)}
 		} else if answer.Share == nil && found.Mounts != 0 && found.Mounts != a.retest.mounts {

@@ -44,12 +44,23 @@ func (f *Fleet) drainIfToBlame(s *share, answer *wire.Checked) bool {
 
 // machineIsToBlame weighs a failure that the jury did not share.
 func (f *Fleet) machineIsToBlame(s *share, answer *wire.Checked) bool {
-	if answer.Mounts == 0 || !slices.Contains(s.inquiry.passed, answer.Mounts) {
+	jury := slices.DeleteFunc(slices.Clone(s.inquiry.passed), func(passed *wire.Checked) bool { return ledApart(answer, passed) })
+	sameMounts := func(passed *wire.Checked) bool { return answer.Mounts != 0 && passed.Mounts == answer.Mounts }
+	if allLedApart := len(jury) == 0 && len(s.inquiry.passed) > 0; !allLedApart && !slices.ContainsFunc(jury, sameMounts) {
 		return true
 	}
 	now, user, last := f.env.Now(), s.run.row.Task.User, s.agent.suspicion
 	s.agent.suspicion = suspicion{user, now.Add(suspicionLasts)}
 	return now < last.until && last.user != user
+}
+
+// ledApart reports whether a user's link led a launch another way where it failed than where it passed.
+func ledApart(failed, passed *wire.Checked) bool {
+	targets := map[uint64]uint64{}
+	for _, turn := range passed.Turns {
+		targets[turn.Place] = turn.Target
+	}
+	return slices.ContainsFunc(failed.Turns, func(turn *wire.Checked_Turn) bool { return turn.Target != targets[turn.Place] })
 }
 
 // mayDrainFor bounds the machines that one user's jobs keep out of service,

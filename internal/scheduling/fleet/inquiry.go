@@ -39,8 +39,8 @@ type inquiry struct {
 	closed func(end *wire.ShareState)
 	// awaited have yet to answer: first the jury, and then perhaps the share's own agent.
 	awaited []*peer
-	// passed has the mounts of each of the jury that passed. Those that failed alike are among those that failed.
-	passed              []uint64
+	// passed has the answer of each of the jury that passed. Those that failed alike are among those that failed.
+	passed              []*wire.Checked
 	failed, failedAlike int
 	timer               timers.Timer
 }
@@ -136,7 +136,7 @@ func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
 		f.weighSuspect(s, answer)
 		return
 	case answer.Trouble == "":
-		q.passed = append(q.passed, answer.Mounts)
+		q.passed = append(q.passed, answer)
 	case answer.Trouble == q.end.GetDetail():
 		q.failed, q.failedAlike = q.failed+1, q.failedAlike+1
 	default:

@@ -23,13 +23,14 @@ type mount struct {
 	misfires bool
 	trouble  string
 	mounts   uint64
+	turns    []*wire.Checked_Turn
 }
 
 func (m *mount) Check(launch *wire.StartShare, done func(*wire.Checked)) {
 	if launch == nil {
 		done(&wire.Checked{})
 	} else {
-		done(&wire.Checked{Trouble: m.trouble, Mounts: m.mounts})
+		done(&wire.Checked{Trouble: m.trouble, Mounts: m.mounts, Turns: m.turns})
 	}
 }
 
@@ -257,4 +258,17 @@ func TestASickNodeIsSwappedForASpareAndDrainedAlone(t *testing.T) {
 	w.onHost(h, func() { h.agent.SetSick([]string{"n1"}, false) })
 	w.pass(unfitCheck)
 	w.wantDrained("", "", "", "")
+}
+
+func TestAUsersLinkDrainsAMachineOnlyIfItIsTheSameWhereTheJobStarts(t *testing.T) {
+	for elsewhere, drains := range map[uint64]bool{0: false, 2: true, 3: false} {
+		w, mounts := withMounts(t, "x...")
+		for _, m := range mounts {
+			m.turns = []*wire.Checked_Turn{{Place: 1, Target: elsewhere}}
+		}
+		mounts[0].turns[0].Target = 2
+		if end := w.tryOnce(job1, "ann"); !jobspec.Lost(end.Outcome) || w.fleet.AnyDrained() != drains {
+			t.Errorf("with the target %d elsewhere it is %v, and %v are drained", elsewhere, end, w.fleet.Drained())
+		}
+	}
 }

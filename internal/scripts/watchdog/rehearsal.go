@@ -88,6 +88,7 @@ func playLaunch(spec *rows.WatchdogSpec) *wire.Checked {
 	}
 	paths, last, err := tryPaths(spec, owner)
 	found := finding(err)
+	found.Turns = turnsTo(paths)
 	if err == nil || usersDoing(err, last) {
 		found.Mounts = mountsUnder(paths)
 	}

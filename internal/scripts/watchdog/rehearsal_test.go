@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -65,5 +66,20 @@ func TestARehearsalRunsNothingAndLeavesNothing(t *testing.T) {
 		if left, err := os.ReadDir(dir); len(left) != want {
 			t.Errorf("%s has %v: %v", dir, left, err)
 		}
+	}
+}
+
+func TestARehearsalTellsOfAUsersLinkToAMissingFolder(t *testing.T) {
+	r := newRig(t, "true")
+	link := lastFound(r.work) + "/link"
+	if err := os.Symlink("/proc/missing", link); err != nil {
+		t.Fatal(err)
+	}
+	r.order.Task.Script.Dir = link + "/below"
+	found := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order))
+	if !slices.ContainsFunc(found.Turns, func(turn *wire.Checked_Turn) bool {
+		return turn.Place == digestOf(link) && turn.Target == digestOf("/proc/missing")
+	}) {
+		t.Errorf("it found %v", found)
 	}
 }
