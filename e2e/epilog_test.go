@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 const loneNodeSite = "name = 'one'\n[[cluster]]\nname = 'ash'\n[[cluster.nodes]]\nnames = 'ash1'\ncpus = 1\nmemory = '1G'\n"
@@ -157,9 +155,12 @@ func TestTheEpilogOfALostMachineDoesNotRunBesideTheNextAttempt(t *testing.T) {
 	time.Sleep(30 * time.Second)
 	s.wantLog("begins")
 	check(t, revive())
-	var wrong error
-	if job := s.await(id, "its end", func(job *tuttiv1.Job) bool { return job.Ended != 0 }); job.Summary.State == tuttiv1.State_STATE_COMPLETED {
-		wrong = errors.New("the script saw the epilog run")
-	}
-	knownbug.Expect(t, "A lost machine's epilog can run beside the next attempt", wrong)
+	s.finish(id, tuttiv1.State_STATE_TIMEOUT)
+	s.wantLog("begins", "tidies", "tidies")
+}
+
+func TestEveryNodesEpilogIsToldTheScriptsExitCode(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
+	s.finish(s.submit(s.spec(2, time.Minute, "$TUTTI run true; exit 3")).Id, tuttiv1.State_STATE_FAILED)
+	s.wantLog("3:0", "3:0")
 }

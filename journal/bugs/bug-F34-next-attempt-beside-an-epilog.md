@@ -10,6 +10,10 @@
 
 **What failed.** At first nothing looked again when a machine fell silent. A job with a stage-in that lost a node then waited for its epilog without end.
 
-**What stays.** A new leader does not know of an epilog on a silent machine, and the parent waits only 85 s for a cluster that is out of reach. A lost machine's epilog must still run when the machine returns, which may be at any time. To wait for that would keep every job that loses a node from running again.
+**What stays.** A new leader does not know of an epilog on a silent machine, and the parent waits only 85 s for a cluster that is out of reach.
 
-**Test.** `TestTheNextAttemptWaitsForTheLastOnesEpilog`, `TestADependentWaitsForAnEpilogOnAMachineThatStaysSilent`. `TestTheEpilogOfALostMachineDoesNotRunBesideTheNextAttempt` is expected to fail.
+**A machine that returns.** To wait for a lost machine's epilog would keep every job that loses a node from running again. So the epilog waits instead. An agent runs none by itself after a share that was lost or is long over,
+and the fleet does not dismiss the node while a later attempt runs or stages in. The node counts as down meanwhile, which may be for the job's whole limit.
+A cluster knows only its own runs. So the epilog still runs beside an attempt on another cluster, and so does that of a machine which was lost before the script began.
+
+**Test.** `TestTheNextAttemptWaitsForTheLastOnesEpilog`, `TestADependentWaitsForAnEpilogOnAMachineThatStaysSilent` and `TestTheEpilogOfALostMachineDoesNotRunBesideTheNextAttempt`.

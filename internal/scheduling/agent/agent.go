@@ -146,7 +146,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_ScriptPart:
 		a.takePart(order.ScriptPart)
 	case *wire.ToAgent_Dismiss:
-		a.dismiss(a.own(order.Dismiss.Nodes))
+		a.obeyDismissal(order.Dismiss)
 	case *wire.ToAgent_RenewStageIns:
 		a.renewStageIns(order.RenewStageIns)
 	case *wire.ToAgent_Arm:

@@ -66,11 +66,7 @@ func (a *Agent) SetChores(chores Chores) {
 		}
 	}
 	for _, n := range left {
-		if n.end.GetRebooted() {
-			a.dismiss([]*node{n})
-		} else {
-			a.leave([]*node{n}, n.owed, n.end)
-		}
+		a.leave([]*node{n}, n.owed, n.end)
 	}
 }
 

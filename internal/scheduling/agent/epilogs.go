@@ -4,12 +4,15 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/text/hostlist"
 )
 
 // A job's epilog undoes what its prolog did to a machine. So it runs only once the job has wholly left that:
-//  1. The nodes of a share that the scheduler has stopped wait for its word, since it may start the piece again there.
+//  1. The nodes of a share that has not just come to its own end wait for the scheduler's word. It may start the piece again there, or have done so elsewhere.
 //  2. A slice waits for as long as its job has another slice of the machine.
 //  3. A job's prolog waits for that job's epilogs on the machine's other slices.
 
@@ -53,13 +56,14 @@ func (a *Agent) vacate(s *share, nodes []*node) {
 	a.leave(nodes, s.order, s.snapshot())
 }
 
-// leave takes nodes whose share has ended.
+// leave takes nodes whose share has ended. It is late if the job may have been given up since.
 func (a *Agent) leave(nodes []*node, job *wire.StartShare, end *wire.ShareState) {
+	late := end.GetRebooted() || a.env.Now().Sub(core.Time(end.GetEnded())) > core.SilenceShown
 	for _, n := range nodes {
 		n.end = end
 		a.saveDebt(n)
 	}
-	if end.GetRan() && end.Killed && job.GetSetting() != nil {
+	if end.GetRan() && (end.Killed || end.Outcome != Verdict(end.ExitCode) || late) && job.GetSetting() != nil {
 		a.keepFor(job, nodes)
 	} else {
 		a.dismiss(nodes)
@@ -71,6 +75,19 @@ func (a *Agent) keepFor(job *wire.StartShare, nodes []*node) {
 		n.order = &wire.PrepareNodes{Job: job}
 	}
 	a.setStep(nodes, used)
+}
+
+// obeyDismissal passes the script's exit code on to the epilogs of the nodes that stood by for it.
+func (a *Agent) obeyDismissal(order *wire.DismissNodes) {
+	nodes := a.own(order.Nodes)
+	for _, n := range nodes {
+		if n.step == used && n.end != nil && n.end.ExitCode == 0 && order.ExitCode != 0 {
+			n.end = proto.CloneOf(n.end)
+			n.end.ExitCode = order.ExitCode
+			a.saveDebt(n)
+		}
+	}
+	a.dismiss(nodes)
 }
 
 // dismiss leaves alone a node that a share has. Each is mentioned in any case.

@@ -183,6 +183,10 @@ func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 			if n.parked && n.step == tidying && n.task == nil && n.after == s.job {
 				a.setStep([]*node{n}, used)
 			}
+			if n.step == used && n.end.GetRebooted() { // That has undone its prolog.
+				n.order = nil
+				a.tidy([]*node{n})
+			}
 		}
 		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
 	}
@@ -242,14 +246,15 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		failure *wire.ShareState
 		stages  bool
 		after   uint64
+		attempt uint32
 	}
 	for _, alike := range groupBy(nodes, func(n *node) likeness {
-		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after}
+		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after, n.owed.GetAttempt()}
 	}) {
 		n := alike[0]
 		steps = append(steps, &wire.NodeSteps{
 			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble,
-			Failure: n.failure, Stages: n.stages(), After: n.after,
+			Failure: n.failure, Stages: n.stages(), After: n.after, AfterAttempt: n.owed.GetAttempt(),
 		})
 	}
 	return steps

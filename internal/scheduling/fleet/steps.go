@@ -17,6 +17,8 @@ type stepping struct {
 	berths  map[uint64]*Berth
 	berthOf map[RunID]*Berth
 	loose   []int32
+	// putOff has the loose nodes whose epilogs wait for later attempts.
+	putOff  []int32
 	sending map[*peer]*dispatch
 	// parcels are in the order of their making. StrayScripts has, by key, the nodes of those that inventories have named lately.
 	parcels      []*parcel
@@ -51,6 +53,9 @@ type readiness struct {
 	// stageIns may be running on it, and after is the job whose epilog it has yet to end.
 	stageIns []*stageIn
 	after    uint64
+	debt     *debt
+	// lastRun is the one that it has left, until it is dismissed.
+	lastRun *Run
 }
 
 // A ChoreTimer learns how long prologs and epilogs take.
@@ -163,7 +168,7 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 
 func (f *Fleet) mayJoin(n int32) bool {
 	node := &f.pool.nodes[n]
-	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present
+	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present && !f.awaitsLaterAttempt(n)
 }
 
 // stir follows any other change to a node.
@@ -194,7 +199,7 @@ func (f *Fleet) handBack(s *share) {
 			f.berthNode(b, n)
 		} else {
 			if s.started {
-				node.guest = s.run.guest()
+				node.guest, node.lastRun = s.run.guest(), s.run
 			}
 			f.stir(n)
 		}
@@ -203,11 +208,22 @@ func (f *Fleet) handBack(s *share) {
 
 // DismissLoose is called before the plan is brought up to date.
 func (f *Fleet) DismissLoose() {
+	f.putOff = slices.DeleteFunc(f.putOff, func(n int32) bool {
+		waits := f.awaitsLaterAttempt(n)
+		if !waits {
+			f.loose = append(f.loose, n)
+		}
+		return !waits
+	})
 	if len(f.loose) == 0 {
 		return
 	}
 	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
 		node := &f.pool.nodes[n]
+		if f.awaitsLaterAttempt(n) {
+			f.putOff = f.inOrder(append(f.putOff, n))
+			return true
+		}
 		taken := node.share != nil && (node.step != used || !node.share.row.Kept)
 		return node.step == idle || node.step == tidying || node.berth != nil || taken || node.stray
 	})
@@ -223,9 +239,27 @@ func (f *Fleet) DismissLoose() {
 	f.byAgent(loose, func(p *peer, own []int32) {
 		// An inventory may have put one back in its berth.
 		if own = slices.DeleteFunc(own, func(n int32) bool { return f.pool.nodes[n].step != tidying }); len(own) > 0 {
-			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: own}}})
+			f.sendDismissals(p, own)
 		}
 	})
+}
+
+// sendDismissals gives an agent one order for each exit code of the scripts that last used some of its nodes.
+func (f *Fleet) sendDismissals(p *peer, nodes []int32) {
+	byCode := map[int32][]int32{}
+	for _, n := range nodes {
+		node, code := &f.pool.nodes[n], int32(0)
+		if node.share != nil {
+			node.lastRun = node.share.run
+		}
+		if r := node.lastRun; r != nil && r.ID.Job == node.after {
+			code = r.Status.ExitCode
+		}
+		node.lastRun, byCode[code] = nil, append(byCode[code], n)
+	}
+	for _, code := range slices.Sorted(maps.Keys(byCode)) {
+		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: byCode[code], ExitCode: code}}})
+	}
 }
 
 // A TidyingNode has no job, and will be free once it is idle.

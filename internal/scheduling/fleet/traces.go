@@ -50,7 +50,7 @@ func (f *Fleet) StagesAstray(job uint64) bool {
 func (f *Fleet) Lingers(job uint64) bool {
 	if t := f.traces[job]; t != nil {
 		for n := range t.epilogs { //nolint:gocritic // any will do
-			if node := &f.pool.nodes[n]; node.berth == nil && (node.share == nil || node.share.row.Kept) {
+			if node := &f.pool.nodes[n]; node.berth == nil && (node.share == nil || node.share.row.Kept) && !f.awaitsLaterAttempt(n) {
 				return true
 			}
 		}
@@ -77,6 +77,11 @@ func (f *Fleet) hearTraces(p *peer, n int32, steps *wire.NodeSteps, inventory bo
 				f.reviewTraceSoon(f.traces[st.row.Job])
 			}
 		}
+	}
+	if steps.GetStep() != used {
+		node.debt = nil
+	} else if steps.After != 0 && node.share == nil {
+		node.debt = &debt{attempt: steps.AfterAttempt}
 	}
 	f.setAfter(n, steps.GetAfter())
 }

@@ -1,0 +1,13 @@
+# E36: epilogs were not told the exit code
+
+**Found by** the developers, who are models.
+
+**How it showed.** An epilog on any machine but the script's was told 0.
+
+**Cause.** It was given the end of its own node's share.
+
+**Fix.** The order that dismisses a node has the script's code.
+
+**What stays.** A stopped job's other nodes may tidy before its script has exited, and a hetjob's other pieces never learn the code. A prolog is told of spares, since the job's nodes are those whose prologs end first.
+
+**Test.** `TestEveryNodesEpilogIsToldTheScriptsExitCode`.
