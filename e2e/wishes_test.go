@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,4 +91,24 @@ func TestATasksRequestCountsThoughTheJobGoesOnWithoutItsNode(t *testing.T) {
 			s.awaitHold(id, tuttiv1.Cause_CAUSE_HELD)
 		})
 	}
+}
+
+func TestATasksRequestIsConfirmedOnlyOnceItHasLeftANodeThatTheJobCouldOutlive(t *testing.T) {
+	s := newSiteFrom(t, machines("2m"))
+	spec := s.spec(2, time.Hour, `$TUTTI run sh -c '[ $SLURM_PROCID = 0 ] && exit; echo $SLURMD_NODENAME > other
+		for try in first second; do until [ -e $try ]; do sleep 0.1; done; HOME=/none TUTTI_DIR=/none $TUTTI requeue; echo $? > $try.code; done' &
+		echo $! > caller; wait`)
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_CONTINUE
+	s.submit(spec)
+	resume := must(s.Pause(s.agentOf(s.read("other"))))(t)
+	caller := must(strconv.Atoi(s.read("caller")))(t)
+	check(t, syscall.Kill(caller, syscall.SIGSTOP))
+	s.touch("first")
+	first := s.read("first.code")
+	check(t, syscall.Kill(caller, syscall.SIGCONT))
+	s.touch("second")
+	if second := s.read("second.code"); first == "0" || second != "0" {
+		t.Errorf("it gave %s with no way out of the node, and then %s", first, second)
+	}
+	check(t, resume())
 }

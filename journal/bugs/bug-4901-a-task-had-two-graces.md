@@ -1,6 +1,6 @@
 # A task had two graces
 
-**Open.** In one run of `check run --plan any --seed 921`, a hetjob's task ignored SIGTERM and outlived its script by 10 s, where the check allows 7. We first blamed a power cut, but that was on another agent.
+**Fixed** as [E73](bug-E73-two-graces.md). In one run of `check run --plan any --seed 921`, a hetjob's task ignored SIGTERM and outlived its script by 10 s, where the check allows 7. We first blamed a power cut, but that was on another agent.
 
 | Seconds after the script's end | What the record has |
 | --- | --- |

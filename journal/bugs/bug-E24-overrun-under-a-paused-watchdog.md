@@ -8,6 +8,9 @@
 
 **Fix.** While a watchdog has stalled, its agent looks at the script four times a second, and leaves word of when it last ran and was first gone. The watchdog dates the exit by that. A script that was seen running past its limit has timed out.
 
-**What stays.** If the agent is away too while the script runs on, nothing saw it, and it keeps the benefit of the doubt. One that only outran its lease completes, or finished work would run again.
+If the agent is away too, the kernel's order still tells. The watchdog has the script's process and a timer for its limit in one `epoll`, which lists them as they became ready.
+Holding every such job was the other way, and would have undone [bug 113](bug-113-paused-watchdog-times-out-an-exit.md).
 
-**Test.** `TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut`, `TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking` and `TestALongerLimitCountsThoughTheWatchdogWasPaused`.
+**What stays.** With both away, the end is dated at the waking. A script whose limit lies past its fence keeps the benefit of the doubt, as does any before Linux 5.3. One that only outran its lease completes, or finished work would run again.
+
+**Test.** `TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither`, `TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut`, `TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking` and `TestALongerLimitCountsThoughTheWatchdogWasPaused`.

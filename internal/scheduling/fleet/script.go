@@ -22,7 +22,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 		task := r.row.Task
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}
 		order.Task.Warning, order.Task.Grace, order.Task.NoRequeue = r.script.Warning, task.Grace, task.NoRequeue
-		order.Task.Booked = task.Booked
+		order.Task.Booked, order.Task.OnNodeLoss = task.Booked, task.OnNodeLoss
 		return
 	}
 	order.Task = proto.CloneOf(r.row.Task)

@@ -39,6 +39,7 @@ func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskS
 	launch := &wire.Launch{
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
 		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits, RelaysWishes: len(way) > 0,
+		Grace: r.Group.layout.GetOrder().GetTask().GetGrace(),
 	}
 	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{})}
 }
@@ -102,6 +103,7 @@ func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
 			if err := AskForRequeue(body.Wish == wire.Wish_WISH_REQUEUE_HELD); err != nil {
 				return fmt.Errorf("its request to requeue could not be passed on: %w", err)
 			}
+			tell([]*taskSet{s}, &wire.ToTasks{Body: &wire.ToTasks_Carried{Carried: body.Wish}})
 		case *wire.FromTasks_WantsInput:
 			s.more <- struct{}{}
 		default:

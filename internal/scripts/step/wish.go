@@ -14,7 +14,12 @@ import (
 
 // A wish is one byte. Its answer is a line, which is empty unless it is refused.
 
-const wishPatience = 8 * time.Second
+const (
+	// WishPatience is how long an answer is waited for.
+	WishPatience = 8 * time.Second
+	// carriedBit turns a wish into word that the script's own watchdog has it.
+	carriedBit = 0x80
+)
 
 // ErrNoWatchdog is the error of a wish that nobody has answered.
 var ErrNoWatchdog = errors.New("this process cannot reach its job's watchdog")
@@ -44,14 +49,23 @@ func AskForRequeue(hold bool) error {
 	if hold {
 		wish = wire.Wish_WISH_REQUEUE_HELD
 	}
+	return sendWish(byte(wish))
+}
+
+// TellCarried tells this process's watchdog that the script's own has a wish.
+func TellCarried(wish wire.Wish) {
+	_ = sendWish(byte(wish) | carriedBit) // Whoever asked then gets no answer.
+}
+
+func sendWish(wish byte) error {
 	mark := os.Getenv(MarkName)
 	conn, err := dialWatchdog(mark, Wishes(mark))
 	if err != nil {
 		return ErrNoWatchdog
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(wishPatience)) // If either of these fails, so does the read.
-	_, _ = conn.Write([]byte{byte(wish)})
+	_ = conn.SetDeadline(time.Now().Add(WishPatience)) // If either of these fails, so does the read.
+	_, _ = conn.Write([]byte{wish})
 	answer, _ := io.ReadAll(conn)
 	switch refusal, whole := strings.CutSuffix(string(answer), "\n"); {
 	case !whole:
@@ -62,11 +76,14 @@ func AskForRequeue(hold bool) error {
 	return nil
 }
 
-// ServeWish is the watchdog's side of that.
-func ServeWish(conn *net.UnixConn, take func(wire.Wish) (refusal string)) {
+// ServeWish is the watchdog's side of those.
+func ServeWish(conn *net.UnixConn, take func(wish wire.Wish, carried bool) (refusal string, answers bool)) {
 	asked := []byte{0}
-	if _, err := conn.Read(asked); err == nil && wire.Wish_name[int32(asked[0])] != "" {
-		_, _ = io.WriteString(conn, take(wire.Wish(asked[0]))+"\n") // The caller may have been killed.
+	if _, err := conn.Read(asked); err != nil || wire.Wish_name[int32(asked[0]&^carriedBit)] == "" {
+		return
+	}
+	if refusal, answers := take(wire.Wish(asked[0]&^carriedBit), asked[0]&carriedBit != 0); answers {
+		_, _ = io.WriteString(conn, refusal+"\n") // The caller may have been killed.
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 // refreeze is how often frozen processes are stopped again, in case any has been sent SIGCONT.
 const refreeze = 500 * time.Millisecond
 
+const freezeNoticed = "a shell of it got no CPU in time to be frozen unawares"
+
 // A fence is the deadline at which a script is frozen, unless its scheduler has put it off.
 type fence struct {
 	agent.Fence
@@ -61,6 +63,9 @@ func (w *watchdog) keepFrozen() core.Time {
 		w.fence.checkAt = now.Add(killRetry)
 		if w.tree.freeze() {
 			w.fence.checkAt = now.Add(refreeze)
+		}
+		if w.tree.noticed {
+			w.hurry(freezeNoticed)
 		}
 	}
 	return w.fence.checkAt

@@ -29,6 +29,8 @@ func TestMain(m *testing.M) {
 		err = keepTree(cgroup(os.Args[2]), os.Args[3:])
 	case starvedWord:
 		err = killStarved()
+	case hastyWord:
+		err = freezeInHaste(os.Args[2])
 	case layoutWord:
 		err = awaitLayout()
 	case delegatedWord:

@@ -39,11 +39,21 @@ func (f folder) sighting() *wire.Window {
 	return seen
 }
 
+// moveFinishLine keeps that just past the limit, in case the agent is away too. Past the fence, time no longer counts.
+func (w *watchdog) moveFinishLine() {
+	at := core.Never
+	if limit := agent.Limit(w.order, core.Time(w.state.Started), w.state, w.fence.Fence); w.state.Ran && limit < w.fence.At {
+		at = limit.Add(jobspec.Simultaneous) + 1
+	}
+	w.finishLine.moveTo(at)
+}
+
 // judgeExit settles the verdict on a script that has exited by itself, and dates it.
 func (w *watchdog) judgeExit() {
 	seen, away := &wire.Window{}, Now().Sub(w.alive)
 	if away > agent.StallTold {
 		seen = w.folder.sighting()
+		seen.Opens = max(seen.Opens, int64(w.finishLine.outlasted()))
 	}
 	verdict := agent.Verdict(w.state.ExitCode)
 	if seen.Opens != 0 && core.Time(seen.Opens) > w.latestLimit().Add(jobspec.Simultaneous) {

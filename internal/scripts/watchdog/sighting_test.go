@@ -50,3 +50,26 @@ func TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking(t *testing.T) {
 		t.Errorf("it had exited by %d, and ended as %v", seen, end)
 	}
 }
+
+func TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither(t *testing.T) {
+	const limit = 10 * time.Second
+	for runs, want := range map[time.Duration]wire.Outcome{0: wire.Outcome_OUTCOME_COMPLETED, limit + time.Second: wire.Outcome_OUTCOME_TIMEOUT} {
+		t.Run(want.String(), func(t *testing.T) {
+			r := newRig(t, "echo $$ >pids; "+awaitsEnd)
+			r.order.Task.Limit = int64(limit)
+			r.scripts.Start(r.order)
+			started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
+			f, watchdog, script, heard := r.scripts.handles[r.order.Share].folder, r.watchdogPid(), r.pids(1)[0], Now()
+			r.eventually("it has settled down", func() bool { return f.lastHeartbeat() > heard.Add(longestNap) })
+			r.scripts.Close()
+			r.send(syscall.SIGSTOP, watchdog)
+			time.Sleep(started.Add(runs).Sub(Now()))
+			r.write("end", "")
+			r.eventually("the script has exited", func() bool { return !alive(script) })
+			time.Sleep(started.Add(limit + time.Second).Sub(Now()))
+			r.send(syscall.SIGCONT, watchdog)
+			r.open()
+			r.awaitEnd(want)
+		})
+	}
+}

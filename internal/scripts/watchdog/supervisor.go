@@ -11,6 +11,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -32,7 +33,7 @@ type supervisor struct {
 	wireUp   wireUp
 	// terminal is nil unless the task has one.
 	terminal *os.File
-	// grace is the job's, within which a terminal must be hung up.
+	// grace is the job's. No task has more than that from its SIGTERM, and a terminal must be hung up within it.
 	grace time.Duration
 }
 
@@ -52,6 +53,7 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
 	}
 	complete(first.GetLaunch())
+	s.grace = max(s.grace, time.Duration(first.GetLaunch().Grace))
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
 	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
@@ -143,7 +145,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 			stop(false)
 		case <-kill:
 			if !spared && step.InGrace() {
-				spared, kill = true, time.After(core.LongestGrace)
+				spared, kill = true, time.After(jobspec.ExtraGrace(s.grace))
 				continue
 			}
 			s.tree.kill()
@@ -182,6 +184,8 @@ func (s *supervisor) obey(order *wire.ToTasks) {
 			}
 			_ = syscall.Kill(pid, syscall.Signal(body.Signal)) // It may have just ended.
 		}
+	case *wire.ToTasks_Carried:
+		go step.TellCarried(body.Carried)
 	case *wire.ToTasks_Resize:
 		s.resize(body.Resize)
 	case *wire.ToTasks_WireUp:

@@ -2,8 +2,10 @@ package watchdog
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +35,8 @@ type tree struct {
 	killed map[identity]bool
 	// frozen has the processes as they were when a sweep last found them all stopped.
 	frozen []identity
+	// noticed is set once a shell may have seen its command frozen, and taken that for the command's end.
+	noticed bool
 	// freezing is set from a freeze to its thaw, and suspended has the identities of the processes that
 	// their owner has had stopped. The goroutine that delivers the owner's signals shares them.
 	freezing  atomic.Bool
@@ -123,7 +127,7 @@ func (t *tree) kill() {
 func (t *tree) freeze() (frozen bool) {
 	t.freezing.Store(true)
 	inside := t.cgroup.freeze()
-	t.stopInOrder()
+	t.stopInOrder(orderPatience)
 	outside := sweep{signal: syscall.SIGSTOP, groups: true, member: func(p stat) bool {
 		return isBelow(p) && !t.cgroup.has(p.pid)
 	}}
@@ -142,27 +146,39 @@ func (t *tree) freeze() (frozen bool) {
 
 // stopInOrder stops each process only once its parent has stopped. A shell with job control
 // that saw its command stop would go on to the next. Any that keep forking are left to a sweep.
-func (t *tree) stopInOrder() {
-	told := map[identity]bool{}
-	for deadline, settled := Now().Add(orderPatience), false; !settled && Now() < deadline; {
-		settled = true
+func (t *tree) stopInOrder(patience time.Duration) {
+	told, watchers := map[identity]bool{}, map[identity]bool{}
+	for began := Now(); ; time.Sleep(time.Millisecond) {
+		settled, watched, waited := true, false, Now().Sub(began)
 		still := map[int]bool{os.Getpid(): true}
 		for _, p := range glimpse() {
-			switch {
-			case p.dead(), strings.ContainsAny(p.state, "Tt"), told[p.identity()] && hasHad(p, syscall.SIGSTOP), t.cgroup.has(p.pid):
+			if p.dead() || strings.ContainsAny(p.state, "Tt") || told[p.identity()] && hasHad(p, syscall.SIGSTOP) || t.cgroup.has(p.pid) {
 				still[p.pid] = true
 				continue
-			case still[p.parent]:
+			}
+			if watchers[p.identity()] || p.waitsForStops() {
+				watchers[p.identity()], watched = true, true
+			}
+			if still[p.parent] {
 				p.signal(syscall.SIGSTOP)
 				told[p.identity()] = true
 			}
 			t.suspended.Delete(p.identity()) // Something else has let it go on.
 			settled = false
 		}
-		if !settled {
-			time.Sleep(time.Millisecond)
+		if settled || waited >= patience && !watched || waited >= 2*patience {
+			t.noticed = t.noticed || watched
+			return
 		}
 	}
+}
+
+// waitsForStops reports whether a process sleeps in a wait that a child's stop would end.
+func (s stat) waitsForStops() bool {
+	call, _ := readProc(strconv.Itoa(s.pid) + "/syscall") // It may have just ended.
+	var number, child, status, options uint64
+	_, err := fmt.Sscan(string(call), &number, &child, &status, &options)
+	return err == nil && number == unix.SYS_WAIT4 && options&unix.WUNTRACED != 0
 }
 
 // stillFrozen stops again those that were frozen. It reports whether none of them had gone on, and there is no other.

@@ -47,6 +47,8 @@ type watchdog struct {
 	events    chan func()
 
 	signaller *signaller
+	// carried is the most that the job has wished here, and the script's own watchdog is known to have.
+	carried   wire.Wish
 	wait      wait
 	readiness readiness
 
@@ -69,7 +71,8 @@ type watchdog struct {
 	// seenEmpty stands for that if the agent saw the script's exit, and the watchdog woke to find nothing left.
 	seenEmpty core.Time
 	// alive is when the script was last seen not to have exited.
-	alive core.Time
+	alive      core.Time
+	finishLine *finishLine
 	// outOfMemory reports whether a process has been killed for that since the launch, before which it is nil.
 	outOfMemory func() bool
 }
@@ -199,6 +202,7 @@ func (w *watchdog) enforce() core.Time {
 	}
 	cutoff, outcome := w.cutoff()
 	if Now() < cutoff {
+		w.moveFinishLine()
 		return min(cutoff, w.keepFrozen())
 	}
 	var detail string
@@ -316,7 +320,7 @@ func (w *watchdog) spawn() {
 		w.launched(setback("the watchdog could not start the script: " + err.Error()))
 		return
 	}
-	w.child = cmd.Process
+	w.child, w.finishLine = cmd.Process, newFinishLine(cmd.Process.Pid)
 	if err := w.startProber(); err != nil {
 		w.failUnready(jobspec.NotReady + "and could not run its ready command: " + err.Error())
 	}

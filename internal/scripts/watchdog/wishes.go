@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -17,11 +18,33 @@ func (w *watchdog) hearWish(conn *net.UnixConn) {
 	if caller, err := step.PeerOf(conn); err != nil || !isOurs(caller) && int(caller.Uid) != os.Geteuid() {
 		return
 	}
-	step.ServeWish(conn, func(wish wire.Wish) string {
-		refusal := make(chan string, 1)
-		w.events <- func() { refusal <- w.noteWish(wish) }
-		return <-refusal
+	step.ServeWish(conn, func(wish wire.Wish, carried bool) (string, bool) {
+		noted := make(chan string, 1)
+		w.events <- func() {
+			if carried {
+				w.carried = max(w.carried, wish)
+			}
+			noted <- w.noteWish(wish)
+		}
+		refusal := <-noted
+		return refusal, refusal != "" || w.awaitCarrying(wish)
 	})
+}
+
+// awaitCarrying reports whether a wish has become safe from the loss of this machine. One on
+// which only tasks run must first pass it on, if the job could go on without the machine.
+func (w *watchdog) awaitCarrying(wish wire.Wish) bool {
+	if !standsBy(w.order) || !jobspec.Outlives(w.order.Task.OnNodeLoss) {
+		return true
+	}
+	safe := make(chan bool, 1)
+	for deadline := Now().Add(step.WishPatience); Now() < deadline; time.Sleep(killRetry) {
+		w.events <- func() { safe <- w.carried >= wish || w.state.Killed }
+		if <-safe {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
