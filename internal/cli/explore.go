@@ -39,7 +39,7 @@ func newExploreCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.seeds, "seeds", 1000, "how many seeds to play")
-	flags.Uint64Var(&f.first, "first", 1, "the first seed")
+	flags.Uint64Var(&f.first, "first", 1, "play seeds in a row from this one, and not a mix of features")
 	flags.Uint64Var(&f.seed, "seed", 0, "play only this seed, and print its site, trace and events")
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to play at once")
 	flags.IntVar(&f.failures, "max-failures", 10, "stop after this many seeds have failed")
@@ -88,7 +88,11 @@ func (f *exploreFlags) sweep(cmd *cobra.Command) error {
 	out, began := cmd.OutOrStdout(), time.Now()
 	progress := showProgress(cmd.ErrOrStderr(), "the seeds")
 	var total exploreTally
-	explore.Many(ctx, f.first, f.seeds, f.workers, func(result explore.Result) {
+	seeds := explore.InARow(f.first, f.seeds)
+	if !cmd.Flags().Changed("first") && !f.slurm {
+		seeds = explore.Mixed(seeds)
+	}
+	explore.Each(ctx, seeds, f.workers, func(result explore.Result) {
 		total.add(result)
 		progress(float64(total.seeds) / float64(f.seeds))
 		if result.Err != nil {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -279,15 +280,22 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	return played, errors.Join(checkLeases(played), checkRestarts(played), checkMisfires(played), r.checkChores(played), charges.check(played))
 }
 
-// Many plays count seeds from first, on several goroutines, until ctx ends. It
-// calls report for each result, one call at a time.
+// Many is [Each] for count seeds in a row.
 func Many(ctx context.Context, first, count uint64, workers int, report func(Result)) {
+	Each(ctx, InARow(first, count), workers, report)
+}
+
+// Each plays seeds on several goroutines, until ctx ends. It calls report for each result, one call at a time.
+func Each(ctx context.Context, seeds iter.Seq[uint64], workers int, report func(Result)) {
 	var mu sync.Mutex
 	var runs errgroup.Group
 	runs.SetLimit(workers)
-	for i := uint64(0); i < count && ctx.Err() == nil; i++ {
+	for seed := range seeds {
+		if ctx.Err() != nil {
+			break
+		}
 		runs.Go(func() error {
-			result := Run(first+i, nil)
+			result := Run(seed, nil)
 			mu.Lock()
 			defer mu.Unlock()
 			report(result)
