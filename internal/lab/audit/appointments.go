@@ -142,7 +142,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		return &count.ByFault
 	case h.faults.during(p.Start-armAhead-lag, due, silent, groups), h.faults.lasted(writtenOff, p.At-lag, due, silent, groups):
 		return &count.ByFault
-	case h.voidedByRestore(p.At, due, groups), h.evictedLate(j, p):
+	case h.voidedByRestore(p.At-clockSlack, due, groups), h.evictedLate(j, p):
 		return &count.ByFault
 	case h.lostToNodes(j, p), h.lostInPreparing(j, p), h.stillLacksNodes(j, p):
 		return &count.ByNodeFailure

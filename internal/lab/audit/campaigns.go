@@ -75,7 +75,8 @@ func (h *history) checkRequeues(v *Verdict, j *job) {
 		ownEnd := slices.Contains([]string{record.Completed, record.Failed, record.Timeout}, j.final) && j.settleSent(j.final) == never &&
 			(j.submit == nil || j.submit.NoRequeue || !j.mayHaveHadNoStart(h.closed))
 		again := slices.ContainsFunc(j.attempts[min(1, len(j.attempts)):], func(a *attempt) bool { return a.firstStart > u.Sent })
-		forgotten := j.workflow && j.final == record.Completed && h.parentForgot(j.parents()[0], u.Sent, u.Replied) != never
+		forgotten := j.workflow && j.final == record.Completed && h.parentForgot(j.parents()[0], u.Sent, u.Replied) != never &&
+			!slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.has(record.Requeued) && j.mayConcern(u, a) })
 		if u.Answer == record.OK && !u.WholeArray && ownEnd && !again && !forgotten {
 			v.blame(j, "was requeued at %v, but ended as %q with no other run", moment(u.Replied), j.final)
 		}

@@ -27,12 +27,11 @@ func (h *history) checkCaps(v *Verdict) (judged int) {
 		for _, j := range under[holder] {
 			for _, a := range j.attempts {
 				for _, run := range a.runs {
-					// A run that is given up may outlive its scheduler's count of it.
-					if budget < 0 || h.faults.during(-never, run.Start, silent, []string{run.Cluster}) {
+					if budget < 0 {
 						continue
 					}
 					judged, budget = judged+1, budget-len(under[holder])
-					if nodes := busyAt(under[holder], run.Cluster, run.Start, run.Start); nodes > j.submit.Caps[holder] {
+					if nodes := busyAt(under[holder], run.Cluster, run.Start, run.Start); nodes > j.submit.Caps[holder] && nodes-h.awayUnder(under[holder], run, nil) > j.submit.Caps[holder] {
 						v.blame(j, "started at %v, with which %s had %d nodes of %q", moment(run.Start), holder, nodes, run.Cluster)
 					}
 				}

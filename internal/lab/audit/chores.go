@@ -208,7 +208,25 @@ func (h *history) choreOutages() (all faults) {
 			all = append(all, o)
 		}
 	}
+	h.noteReturns(all)
 	return all
+}
+
+// noteReturns ends each outage once all its nodes have begun another prolog, which shows that they were resumed.
+func (h *history) noteReturns(unfit faults) {
+	begun := map[string][]float64{}
+	for i := 0; i < len(h.Prepares) && len(unfit) > 0; i++ {
+		for _, node := range expand(h.Prepares[i].Nodes) {
+			begun[node] = append(begun[node], h.Prepares[i].Start)
+		}
+	}
+	for i, o := range unfit {
+		unfit[i].back = o.until
+		for _, node := range o.nodes {
+			later := slices.DeleteFunc(slices.Clone(begun[node]), func(at float64) bool { return at <= o.until })
+			unfit[i].back = max(unfit[i].back, slices.Min(append(later, never)))
+		}
+	}
 }
 
 // lostInPreparing reports whether a promise may have been lost to its own nodes or prologs: more of those failed than it

@@ -20,6 +20,9 @@ func (h *history) checkExpiries(v *Verdict) {
 		expired[j] = e.At
 		finished := or(j.submit.Sent, j.submit.Due)
 		for _, a := range j.attempts {
+			if j.haltedIn(e.At, a.firstStart) && h.voidedByRestore(e.At, a.firstStart, j.groups()) {
+				break // A restore brought it back, held.
+			}
 			if a.lastEnd > e.At+blur {
 				v.blame(j, "expired at %v, but ran until %v", moment(e.At), moment(a.lastEnd))
 			}

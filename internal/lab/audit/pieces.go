@@ -30,7 +30,8 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		if !piece.Service || j.cancelsPiece(run) {
 			continue
 		}
-		if run.Outcome == record.Completed && endOf(run) < work-record.MergeWithin.Seconds() {
+		disowned := run.Told == nil && h.voidedByRestore(run.Start, endOf(run), []string{run.Cluster})
+		if run.Outcome == record.Completed && endOf(run) < work-record.MergeWithin.Seconds() && !disowned {
 			v.blame(j, "stopped its service, piece %d, at %v, before the others had ended", *run.Piece, moment(endOf(run)))
 		} else if work < never && !j.lostWork(a) && late(run, or(run.Told, endOf(run)), work+j.gracesBefore(*run.Piece)) {
 			v.blame(j, "had only services left at %v, and piece %d ran until %v", moment(work), *run.Piece, moment(endOf(run)))
@@ -120,7 +121,10 @@ func (j *job) butLostServices(a *attempt) *attempt {
 		return a
 	}
 	rest := *a
-	rest.runs = slices.DeleteFunc(slices.Clone(a.runs), func(run *record.Run) bool { return j.isService(run) && slices.Contains(a.outlived, run) })
-	rest.outlived = slices.DeleteFunc(slices.Clone(a.outlived), j.isService)
+	awaited := func(run *record.Run) bool {
+		return j.isService(run) && slices.Contains(a.outlived, run) && j.submit.Pieces[*run.Piece].OnNodeLoss == trace.Replace &&
+			j.workEnded(a) <= endOf(run)+a.patience(endOf(run))
+	}
+	rest.runs, rest.outlived = slices.DeleteFunc(slices.Clone(a.runs), awaited), slices.DeleteFunc(slices.Clone(a.outlived), awaited)
 	return &rest
 }

@@ -78,23 +78,26 @@ func (h *history) checkWithin(v *Verdict, r *record.Reserve, j *job, own []*job)
 			v.blame(j, "started at %v, and no slot of %q had room for its limit then", moment(a.firstStart), r.Reserve)
 		}
 		for _, run := range a.runs {
-			lost := h.faults.during(-never, run.Start, nodeLost, []string{run.Cluster}) // A run may go on with fewer nodes.
-			if nodes := busyAt(own, run.Cluster, run.Start, run.Start); nodes > reservedOn(r, run.Cluster) && !lost && nodes-h.awayUnder(own, run) > reservedOn(r, run.Cluster) {
+			if nodes := busyAt(own, run.Cluster, run.Start, run.Start); nodes > reservedOn(r, run.Cluster) && nodes-h.awayUnder(own, run, h.drainedAt(run)) > reservedOn(r, run.Cluster) {
 				v.blame(j, "started at %v, with which the jobs of %q had %d nodes of %q", moment(run.Start), r.Reserve, nodes, run.Cluster)
 			}
 		}
 	}
 }
 
-// awayUnder counts the nodes that some jobs have as a run starts, and that are drained or silent. A reservation has others in their place.
-func (h *history) awayUnder(jobs []*job, next *record.Run) (nodes int) {
-	var away []string
+// drainedAt lists the nodes that are drained as a run starts. A reservation has others in their place.
+func (h *history) drainedAt(next *record.Run) (away []string) {
 	for i, u := range h.Upkeep {
 		if u.Cluster == next.Cluster && u.Sent <= next.Start && u.Answer != record.Refused {
 			back := func(node string) bool { return h.resumed(&h.Upkeep[i], node)+lag < next.Start }
 			away = append(away, slices.DeleteFunc(expand(u.Drain), back)...)
 		}
 	}
+	return away
+}
+
+// awayUnder counts the nodes that some jobs have as a run starts, and that are silent or otherwise away. A run that is given up may outlive its scheduler's count of it.
+func (h *history) awayUnder(jobs []*job, next *record.Run, away []string) (nodes int) {
 	for _, o := range h.faults {
 		if o.from <= next.Start && next.Start <= o.back+lag && o.does(silent, []string{next.Cluster}) {
 			away = append(away, o.nodes...)

@@ -58,8 +58,8 @@ func (h *history) checkPredecessors(v *Verdict, j *job) {
 	for _, versions := range j.waits() {
 		for _, a := range j.attempts {
 			possible := inForce(versions, a.firstStart)
-			if !slices.ContainsFunc(possible, func(w wait) bool { return h.unmet(w, a.firstStart) == "" }) {
-				v.blame(j, "started at %v, %s", moment(a.firstStart), h.unmet(possible[0], a.firstStart))
+			if !slices.ContainsFunc(possible, func(w wait) bool { return h.unmet(j, w, a.firstStart) == "" }) {
+				v.blame(j, "started at %v, %s", moment(a.firstStart), h.unmet(j, possible[0], a.firstStart))
 				return
 			}
 		}
@@ -67,13 +67,16 @@ func (h *history) checkPredecessors(v *Verdict, j *job) {
 }
 
 // unmet says why a job with these dependencies could not start at a moment, or returns "".
-func (h *history) unmet(w wait, start float64) string {
+func (h *history) unmet(j *job, w wait, start float64) string {
 	from, _ := h.finalsRead()
 	for _, id := range w.After() {
 		before := h.standsFor(id)
 		for _, other := range before {
-			n := len(other.attempts)
-			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, start) {
+			n, heard := len(other.attempts), start
+			if n > 0 && other.attempts[n-1].completed() && j.workflow != other.workflow {
+				heard = other.attempts[n-1].lastEnd // Another scheduler does not forget that end.
+			}
+			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, heard) {
 				return "before " + strconv.Quote(other.id) + " had ended"
 			}
 		}

@@ -26,6 +26,9 @@ func addCampaigns(t *trace.Trace, d dice) *trace.Trace {
 			lines = append(lines, &trace.Line{At: later(), Update: job.ID, Requeue: true})
 		}
 		if d.chance(limits) {
+			if *job.Runtime > job.Limit && *job.Runtime <= 8 && slices.ContainsFunc(job.Pieces, func(p trace.Piece) bool { return p.Needs != nil }) {
+				job.Runtime = new(9.0) // It was to run out, and so has no time for its waits.
+			}
 			job.Limit = max(job.Limit, 8)
 			job.Runtime = new(pick(d, *job.Runtime, job.Limit+d.seconds(1, 30)))
 			lines = append(lines, &trace.Line{At: later(), Update: job.ID, Limit: job.Limit + d.seconds(3, 25)})

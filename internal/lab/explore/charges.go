@@ -109,12 +109,19 @@ func staged(played *record.Record, job record.Submit) (least, most float64) {
 		if c.ID == job.ID {
 			names, _ := hostlist.Expand(c.Nodes) // The audit reports a bad list.
 			smallest, largest := portionsIn(played, c.Cluster)
-			if most += largest * float64(len(names)) * job.LongestStageIn(); c.OK && len(played.Faults)+len(played.Upkeep) == 0 {
+			if most += largest * float64(len(names)) * job.LongestStageIn(); c.OK && !disturbed(played, c) {
 				least += smallest * float64(len(names)) * max(0, *c.End-c.Start-rounding)
 			}
 		}
 	}
 	return least, most
+}
+
+// disturbed reports whether a fault struck a stage-in's cluster or nodes before its last minute had to be charged.
+func disturbed(played *record.Record, c record.Chore) bool {
+	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
+		return f.Backup != nil || (f.Fault != "" && cmp.Or(f.Target, c.Cluster) == c.Cluster) && f.At <= *c.End+60 && c.Start <= f.At+f.For+finding || maySpoil(f, c)
+	})
 }
 
 // owed bounds the charge for a run. It is never more than what ran, and is less only if an

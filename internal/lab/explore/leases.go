@@ -45,19 +45,24 @@ func checkLeases(played *record.Record) error {
 // givenUp reports whether a machine of a run's attempt had been silent for the node timeout at some time.
 // The others are then stopped by order, and not by their leases.
 func givenUp(played *record.Record, run record.Run, at float64) bool {
-	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
-		struck := func(other record.Run) bool {
-			return other.ID == run.ID && other.Attempt == run.Attempt && strikes(f, other)
+	var nodes []string
+	for _, other := range played.Runs {
+		if other.ID == run.ID && other.Attempt == run.Attempt {
+			nodes = append(nodes, expand(other.Nodes)...)
 		}
-		return f.How != "" && slices.ContainsFunc(played.Runs, struck) && f.At+played.Site.NodeTimeout <= at && silentFor(played, f) >= played.Site.NodeTimeout
+	}
+	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
+		return f.How != "" && f.At+played.Site.NodeTimeout <= at && slices.ContainsFunc(expand(f.Nodes), func(node string) bool {
+			return slices.Contains(nodes, node) && silentFor(played, f, node) >= played.Site.NodeTimeout
+		})
 	})
 }
 
-// silentFor returns how long the silence that a fault began lasted, if others on the same nodes carried it on with no gap.
-func silentFor(played *record.Record, first record.Fault) float64 {
+// silentFor returns how long a node's silence that a fault began lasted, if others carried it on with no gap.
+func silentFor(played *record.Record, first record.Fault, node string) float64 {
 	until := first.At + first.For
 	for _, f := range slices.SortedFunc(slices.Values(played.Faults), func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) }) {
-		if f.How != "" && f.Nodes == first.Nodes && first.At <= f.At && f.At <= until {
+		if f.How != "" && slices.Contains(expand(f.Nodes), node) && first.At <= f.At && f.At <= until {
 			until = max(until, f.At+f.For)
 		}
 	}

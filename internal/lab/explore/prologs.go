@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -81,11 +82,16 @@ func (r *run) resumeUnfit() {
 	}
 }
 
-// checkChores demands that each has ended, and that a node whose prolog failed is not prepared again before an admin could resume it.
+// checkChores demands that each has ended, that no prolog or epilog failed on a sound node, and that a node whose prolog failed is not prepared again before an admin could resume it.
 func (r *run) checkChores(played *record.Record) error {
 	for _, c := range played.Chores() {
 		if c.End == nil {
 			return fmt.Errorf("a chore of %s on %s, begun at %.3f, never ended", c.ID, c.Nodes, c.Start)
+		}
+	}
+	for _, c := range slices.Concat(played.Prepares, played.Epilogs) {
+		if !c.OK && !slices.ContainsFunc(played.Faults, func(f record.Fault) bool { return maySpoil(f, c) }) {
+			return fmt.Errorf("a chore of %s on %s failed at %.3f, with no fault there: %s", c.ID, c.Nodes, *c.End, c.Reason)
 		}
 	}
 	undisturbed := len(played.Upkeep) == 0 && !slices.ContainsFunc(played.Faults, func(f record.Fault) bool { return f.NodeSick == "" })
@@ -97,4 +103,11 @@ func (r *run) checkChores(played *record.Record) error {
 		}
 	}
 	return nil
+}
+
+// maySpoil reports whether a fault may have struck a chore's nodes while it ran.
+func maySpoil(f record.Fault, c record.Chore) bool {
+	struck := strikes(record.Fault{Nodes: cmp.Or(f.Nodes, f.NodeSick, f.NodeDown)}, record.Run{Nodes: c.Nodes}) ||
+		f.Fault != "" && (f.Target == "" || f.Target == c.Cluster && f.Who == trace.WholeCluster)
+	return struck && f.At <= *c.End+rounding && (f.Forever || c.Start <= f.At+f.For+rounding)
 }

@@ -99,9 +99,13 @@ func (r *run) drawAroundALoss() *trace.Trace {
 
 // awaitLateJobs lets those end that other features have drawn for near the stop.
 func (r *run) awaitLateJobs() {
-	for group, deadline := 0, r.sim.Now()+timeInTurn(r.trace.Lines); group < r.site.Groups() && r.sim.Now() < deadline && r.sim.Err() == nil; group++ {
+	deadline := r.sim.Now() + timeInTurn(r.trace.Lines)
+	underWay := func(job *tuttiv1.Summary) bool {
+		return job.State == tuttiv1.State_STATE_RUNNING || job.State == tuttiv1.State_STATE_PROMISED && job.Start < r.sim.Zero().Seconds()+deadline
+	}
+	for group := 0; group < r.site.Groups() && r.sim.Now() < deadline && r.sim.Err() == nil; group++ {
 		// Finish reports a scheduler that does not answer.
-		if status, _ := sim.Ask[*tuttiv1.StatusResponse](r.sim, group, &tuttiv1.StatusRequest{}); status.GetRunning() > 0 {
+		if listing, _ := sim.Ask[*tuttiv1.ListResponse](r.sim, group, &tuttiv1.ListRequest{SkipEstimates: true}); slices.ContainsFunc(listing.GetJobs(), underWay) {
 			r.sim.RunUntil(r.sim.Now() + overtime)
 			group = -1
 		}
@@ -224,7 +228,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		forgotten = forgotten || s.taken-core.StartWindow.Seconds() <= *run.End && *run.End <= s.lost
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
-			cutShort = cutShort || wasLastWork(played, submit, run)
+			cutShort = cutShort || wasLastWork(played, submit, run) || cancelledUnheard(played, run)
 		}
 	}
 	completions, requeues := wholeAttempts(completed, len(submit.Pieces)), int(requeuesOf(played, submit.ID))
@@ -308,6 +312,13 @@ func wasLastWork(played *record.Record, submit record.Submit, run record.Run) bo
 	})
 }
 
+// cancelledUnheard reports whether a cancel of a run's whole job was granted before its end could be known.
+func cancelledUnheard(played *record.Record, run record.Run) bool {
+	return slices.ContainsFunc(played.Cancels, func(c record.Cancel) bool {
+		return c.ID == run.ID && c.Piece == nil && c.Answer == record.OK && endedUnheard(played, run, c.Replied)
+	})
+}
+
 // endedUnheard reports whether a run's cluster was cut off from the parent from before the run's end until some time.
 func endedUnheard(played *record.Record, run record.Run, until float64) bool {
 	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
@@ -359,6 +370,9 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if reason := s.released[submit.ID]; reason != "" {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, reason), Reason: reason})
+			if summary := job.GetSummary(); jobspec.Held(summary.GetCause()) && strings.Contains(summary.Reason, "restore") {
+				played.Finals[final].State = record.Unknown // The release set it apart.
+			}
 			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, job.Summary.Reason), Reason: job.Summary.Reason})

@@ -1,0 +1,45 @@
+package explore
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+)
+
+func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
+	var played []uint64
+	Each(t.Context(), Mixed(InARow(2, 80)), runtime.GOMAXPROCS(0), func(result Result) {
+		if played = append(played, result.Seed); result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+		}
+	})
+	for _, one := range features {
+		for _, other := range features {
+			if both := one | other; !slices.ContainsFunc(played, func(seed uint64) bool { return seed&both == both }) {
+				t.Errorf("no seed has the features %#x", both)
+			}
+		}
+	}
+}
+
+func TestSoundRunsRaiseNoAlarm(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a node's silence is carried on by a wider one":         156500224558081537,
+		"a cluster has heard of an end that its parent forgets": 163536961469224246,
+		"a start is promised for just after the stop":           20270596437564777,
+		"a job is staging in at the stop":                       64462168317231187,
+		"a promise is on its way as its host loses its disks":   18016597532738681,
+		"a restored cluster disowns a service":                  162200024049126396,
+		"a job expires, and is restored and released":           4638991290729496776,
+		"a release sets apart a job whose slot is over":         4672484613463998692,
+		"a job is cancelled before its end can be heard":        61159235321332307,
+		"a job with needs is given a longer limit":              70437463986720,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := Run(seed, nil).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
