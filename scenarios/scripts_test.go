@@ -6,13 +6,20 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
-// keepOneStart promises 20 workflows one start, with scripts of a size on so many nodes of a. A narrow link stands for a far larger crowd.
 func (s *stage) keepOneStart(bytes int, nodes int32) {
+	if err := s.missOneStart(bytes, nodes); err != nil {
+		s.t.Error(err)
+	}
+}
+
+// missOneStart promises 20 workflows one start, with scripts of a size on so many nodes of a. A narrow link stands for a far larger crowd.
+func (s *stage) missOneStart(bytes int, nodes int32) error {
 	const count, start = 20, 25
 	s.Storm(sim.Weather{AgentBandwidth: 100_000}, minute)
 	for i := range count {
@@ -34,9 +41,7 @@ func (s *stage) keepOneStart(bytes int, nodes int32) {
 			missed++
 		}
 	}
-	if missed > 0 {
-		s.t.Errorf("%d missed their start", missed)
-	}
+	return errorIf(missed > 0, "%d missed their start", missed)
 }
 
 func TestManyLargeScriptsKeepOneStart(t *testing.T) {
@@ -66,4 +71,10 @@ func TestManyLargeScriptsKeepOneStartOnNodesThatAreBusyUntilThen(t *testing.T) {
 			s.keepOneStart(1_000_000, 3)
 		})
 	}
+}
+
+func TestNoStartIsPromisedThatItsScriptsCannotReach(t *testing.T) {
+	busy := job("busy", "bob", 15, on("a", 20))
+	busy.Limit = 15.5
+	knownbug.Expect(t, "E76", newStage(t, 20, sim.Options{Full: true}, busy).missOneStart(1_000_000, 1))
 }
