@@ -117,6 +117,9 @@ func (s *site) up(text string) {
 func (s *site) open(credential string) *client.Client {
 	c := must(client.Open(credential))(s)
 	s.Cleanup(c.Close)
+	if s.client == nil && s.Site != nil {
+		s.Cleanup(func() { s.showIfFailed(c) })
+	}
 	return c
 }
 
