@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -43,84 +42,4 @@ func (c *Client) completed(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1
 		}
 	}
 	return spec, err
-}
-
-// checkCircle refuses dependencies by which a job would wait for itself. No one scheduler sees all of such a circle.
-func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.Dependency) error {
-	own, err := c.Peek(ctx, id)
-	if err != nil {
-		return err
-	}
-	walk := circleWalk{Client: c, own: own.Summary, namesakes: map[string][]*tuttiv1.Summary{}}
-	seen := map[uint64]bool{0: true}
-	for _, first := range after {
-		for line := []uint64{walk.standsFor(first.GetJob())}; len(line) > 0; line = line[1:] {
-			if seen[line[0]] {
-				continue
-			}
-			seen[line[0]] = true
-			job, err := c.Peek(ctx, line[0])
-			if refusedAs(err, connect.CodeOutOfRange) {
-				continue // It has expired, and so waits for nothing.
-			} else if err != nil {
-				return err
-			}
-			if line[0] == id || job.Summary.ArrayId == id {
-				return refusal(connect.CodeInvalidArgument, "job %d cannot wait for job %d, which cannot end before it does", id, first.Job)
-			}
-			awaited, err := walk.awaitedBy(ctx, job)
-			if err != nil {
-				return err
-			}
-			line = append(line, awaited...)
-		}
-	}
-	return nil
-}
-
-// A circleWalk follows dependencies in search of one job.
-type circleWalk struct {
-	*Client
-	own *tuttiv1.Summary
-	// namesakes has, for each owner of a singleton, the parent's jobs that have not been followed.
-	namesakes map[string][]*tuttiv1.Summary
-}
-
-// standsFor takes a wait for a task's whole array as one for that task.
-func (w *circleWalk) standsFor(id uint64) uint64 {
-	if id != 0 && id == w.own.ArrayId {
-		return w.own.Id
-	}
-	return id
-}
-
-func (w *circleWalk) awaitedBy(ctx context.Context, job *tuttiv1.Job) (ids []uint64, err error) {
-	s := job.Summary
-	if jobspec.Finished(s.State) || jobspec.Underway(s.State) && s.ArrayId != s.Id {
-		return nil, nil
-	}
-	ids = append(ids, s.ArrayId)
-	for _, d := range job.Spec.GetAfter() {
-		if jobspec.TaskByTask(job.Spec, d) {
-			ids = append(ids, d.Job)
-		} else {
-			ids = append(ids, w.standsFor(d.Job))
-		}
-	}
-	if !jobspec.Singleton(job.Spec) {
-		return ids, nil
-	}
-	others, listed := w.namesakes[s.User]
-	if !listed {
-		others, err = w.List(ctx, Filter{User: s.User, Schedulers: []string{"parent"}, SkipEstimates: true, Partial: true})
-	}
-	w.namesakes[s.User] = slices.DeleteFunc(others, func(other *tuttiv1.Summary) bool {
-		id := cmp.Or(other.ArrayId, other.Id)
-		if other.Name != s.Name || id >= s.Id {
-			return false
-		}
-		ids = append(ids, w.standsFor(id))
-		return true
-	})
-	return ids, err
 }

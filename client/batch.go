@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // One request carries this much of a batch, which keeps a retry cheap and lets
@@ -30,17 +31,31 @@ type Result struct {
 func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Result {
 	results := make([]Result, len(specs))
 	queues := map[*scheduler][]entry{}
-	route := c.route(ctx)
+	route, unsent := c.route(ctx), map[string]bool{}
 	for i, spec := range specs {
 		if results[i].Err = encodable(spec); results[i].Err != nil {
 			continue
+		}
+		// A singleton finds the clusters' jobs by a listing, so its namesakes must be there first.
+		if jobspec.Singleton(spec) && unsent[spec.Name] {
+			submitQueues(ctx, queues)
+			clear(queues)
+			clear(unsent)
 		}
 		if spec, results[i].Err = c.completed(ctx, spec); results[i].Err != nil {
 			continue
 		}
 		s := route(spec)
 		queues[s] = append(queues[s], entry{spec: keyedSpec(spec), result: &results[i]})
+		if !jobspec.Singleton(spec) {
+			unsent[spec.GetName()] = true
+		}
 	}
+	submitQueues(ctx, queues)
+	return results
+}
+
+func submitQueues(ctx context.Context, queues map[*scheduler][]entry) {
 	var all sync.WaitGroup
 	for s, queue := range queues {
 		all.Go(func() {
@@ -54,7 +69,6 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 		})
 	}
 	all.Wait()
-	return results
 }
 
 type entry struct {

@@ -125,6 +125,19 @@ func TestACircleIsRefusedThroughASingletonOrAnArray(t *testing.T) {
 		tutti exec $array -- true`, "singleton 2", "task 2", "sibling 0", "name one task")
 }
 
+func TestACircleIsRefusedThroughATask(t *testing.T) {
+	s := newSite(t)
+	s.wantTyped(`submit="tutti submit -q -M ash -t 1m --command true --hold"
+		array=$($submit -a 1-2) && job=$($submit) && tutti after --to $job ${array}_1 &&
+		tutti after --to $array $job; echo whole $?
+		tutti after --to ${array}_2 $job; echo sibling $?
+		first=$($submit -a 1-3) && second=$($submit -a 1-2 --after aftercorr:$first) && third=$($submit -a 1-2 --after aftercorr:$second) &&
+		tutti after --to ${third}_1 ${first}_1; echo counterpart $?
+		tutti after --to $third ${first}_1; echo followers $?
+		tutti after --to $third ${first}_3; echo unfollowed $?
+		tutti after --to ${third}_2 ${first}_1; echo other $?`, "whole 2", "sibling 0", "counterpart 2", "followers 2", "unfollowed 0", "other 0")
+}
+
 func TestNewDependenciesReplaceAllOfAnArrays(t *testing.T) {
 	sh, _ := newOperatedSite(t, smallSite)
 	submit := func(flags string) string {

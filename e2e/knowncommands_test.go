@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
 )
 
@@ -23,11 +22,6 @@ func knownToSay(t *testing.T, issue, line, right string) {
 		wrong = fmt.Errorf("it said %q, and not %q", got, right)
 	}
 	knownbug.Expect(t, issue, wrong)
-}
-
-func TestKnownACircleThroughATaskIsTaken(t *testing.T) {
-	knownToSay(t, "F134", `array=$(held -a 1-2); job=$(held); tutti after --to afterok:$job ${array}_1 >&2
-tutti after --to afterok:$array $job >&2 || echo refused`, "refused")
 }
 
 func TestKnownASingletonCannotExcludeANode(t *testing.T) {
@@ -54,18 +48,4 @@ func TestKnownTheClientMakesAJobOnEachSchedulerWithOneKey(t *testing.T) {
 		wrong = fmt.Errorf("it made jobs %d and %d", first, second.Id)
 	}
 	knownbug.Expect(t, "F97", wrong)
-}
-
-func TestKnownASingletonPassesANamesakeInItsBatch(t *testing.T) {
-	s := newSite(t)
-	first, second := s.spec(1, time.Minute, "true"), s.spec(1, time.Minute, "true")
-	first.Name, first.Held = "model", true
-	second.Name, second.After = "model", []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_SINGLETON}}
-	result := s.client.SubmitBatch(s.ctx, []*tuttiv1.JobSpec{first, second})[1]
-	check(t, result.Err)
-	var wrong error
-	if result.Job.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
-		wrong = fmt.Errorf("it is %v", result.Job)
-	}
-	knownbug.Expect(t, "F135", wrong)
 }

@@ -105,6 +105,26 @@ func TaskByTask(spec *tuttiv1.JobSpec, d *tuttiv1.Dependency) bool {
 	return spec.GetArray() != nil && d.GetKind() == tuttiv1.Dependency_KIND_AFTER_CORR
 }
 
+// Counterparts returns what gives each task of an array its own dependencies. As in Slurm,
+// a task that has no counterpart waits for the whole of the other array.
+func Counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv1.Dependency {
+	others := slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return !TaskByTask(spec, d) })
+	indices := make([][]uint32, len(others))
+	for i, d := range others {
+		indices[i], _ = Indices(d.Indices) // the spec has been checked
+	}
+	return func(index uint32) (after []*tuttiv1.Dependency) {
+		for i, d := range others {
+			own := &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: d.Job}
+			if place, found := slices.BinarySearch(indices[i], index); found {
+				own.Job = TaskID(d.Job, place)
+			}
+			after = append(after, own)
+		}
+		return after
+	}
+}
+
 // CheckNewAfter checks the dependencies of an update.
 func CheckNewAfter(request *tuttiv1.UpdateRequest) error {
 	after := request.After.After

@@ -103,24 +103,10 @@ func (l *Lobby) setArrayAfter(a *array, unmet []*tuttiv1.Dependency) {
 	}
 }
 
-// counterparts returns what gives each task of an array its own dependencies. As in Slurm,
-// a task that has no counterpart waits for the whole of the other array.
+// counterparts is [jobspec.Counterparts], without those that have been met.
 func (l *Lobby) counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv1.Dependency {
-	others := slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return !jobspec.TaskByTask(spec, d) })
-	indices := make([][]uint32, len(others))
-	for i, d := range others {
-		indices[i], _ = jobspec.Indices(d.Indices) // the spec has been checked
-	}
-	return func(index uint32) (after []*tuttiv1.Dependency) {
-		for i, d := range others {
-			own := &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: d.Job}
-			if place, found := slices.BinarySearch(indices[i], index); found {
-				own.Job = jobspec.TaskID(d.Job, place)
-			}
-			after = append(after, own)
-		}
-		return l.unmet(after)
-	}
+	all := jobspec.Counterparts(spec)
+	return func(index uint32) []*tuttiv1.Dependency { return l.unmet(all(index)) }
 }
 
 // A Registrar is the Host of singletons. They all go to the parent, so that two cannot miss each other.

@@ -77,7 +77,7 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 
 // unserved returns the last failure that is about the replica and not about one
 // call, if there is one, and sets the headers that tell a client what to do.
-func (g *Gateway) unserved(answers []answer, header *connect.Header) (err error) {
+func (g *Gateway) unserved(answers []answer, header *connect.Header) error {
 	var last *core.NotLeaderError
 	unseen := true
 	for _, a := range answers {
@@ -85,12 +85,10 @@ func (g *Gateway) unserved(answers []answer, header *connect.Header) (err error)
 		unseen = unseen && ok && notLeader.Unseen
 		if ok {
 			last = notLeader
-		} else if a.err != nil && connect.CodeOf(a.err) == connect.CodeUnavailable {
-			err = a.err
 		}
 	}
 	if last == nil {
-		return err
+		return nil
 	}
 	if unseen {
 		header.Set(endpoint.UnseenHeader, "yes")
