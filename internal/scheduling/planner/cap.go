@@ -5,13 +5,17 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
 )
 
 // A cap on an owner's nodes admits entries to the plan, like a throttle. The invariants:
 //  1. The owner's runs, holds and admitted entries fit the cap together, so no plan need heed it.
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
-//  3. Entries are admitted in an order that all clusters share, at every site, so no two workflows wait for each other.
+//  3. Workflows that span clusters are admitted in an order that all share, at every site, so no two wait for each other.
+//     Beside that, owners take turns by fair-share.
+//  4. An entry that cannot start yet, for its begin time or for nodes that are out, is late. It goes behind the rest, and keeps
+//     the cap only from those that would still run when it can start.
 //
 // Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
 
@@ -20,10 +24,19 @@ type quota struct {
 	site.Cap
 	// busy counts the nodes of its runs and holds, and admitted those of the seats that have passed.
 	busy, admitted int
-	// line is in order, and passed of its seats have passed.
-	line   []*seat
+	// lines are never empty, and passed of their seats have passed.
+	lines  []*line
 	passed int
 	stale  bool
+	timer  timers.Timer
+	// later is the same cap for the ordinary jobs that are late, which are seated again before they can have a node. It has present in its place.
+	later, present *quota
+}
+
+// A line has one owner's seats in order or, with no owner, those of all workflows that span clusters.
+type line struct {
+	owner *Member
+	seats []*seat
 }
 
 // A seat is an entry under some quotas. It is in the line of each that it has passed, and of the next.
@@ -34,6 +47,7 @@ type seat struct {
 	// These fix its place in the lines.
 	priority, since int64
 	tieBreak        uint64
+	late            bool
 	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
 	held bool
 	over *quota
@@ -43,12 +57,15 @@ type quotas struct {
 	site     *site.Site
 	byHolder map[site.Cap]*quota
 	stale    []*quota
+	// misplaced has the entries that may have become late, or ceased to be.
+	misplaced []*Entry
 }
 
 func (all *quotas) of(owner *Member) (list []*quota) {
 	for _, c := range all.site.Caps(owner.User, owner.Account) {
 		if c.Nodes > 0 && all.byHolder[c] == nil {
-			all.byHolder[c] = &quota{Cap: c}
+			q := &quota{Cap: c}
+			all.byHolder[c], q.later = q, &quota{Cap: c, present: q}
 		}
 		if c.Nodes > 0 {
 			list = append(list, all.byHolder[c])
@@ -62,6 +79,9 @@ func (all *quotas) count(nodes int, list ...*quota) {
 	for _, q := range list {
 		if q.busy += nodes; !q.stale {
 			q.stale, all.stale = true, append(all.stale, q)
+		}
+		if q.present != nil {
+			all.count(0, q.present)
 		}
 	}
 }
@@ -88,6 +108,16 @@ func (s *seat) takes() int {
 }
 
 func (s *seat) compare(other *seat) int {
+	switch {
+	case s.late == other.late:
+		return s.compareRank(other)
+	case s.late:
+		return 1
+	}
+	return -1
+}
+
+func (s *seat) compareRank(other *seat) int {
 	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.tieBreak, other.tieBreak), cmp.Compare(s.ID, other.ID))
 }
 
@@ -108,11 +138,11 @@ func (p *Planner) WouldBeCapped(e *Entry) string {
 	now := int64(p.env.Now())
 	for _, q := range p.quotas.of(e.Owner) {
 		left := q.Nodes - q.busy - int(e.Nodes)
-		for _, s := range q.line {
-			if left < 0 || s.compare(&seat{Entry: e, priority: e.Priority, since: now + 1}) > 0 {
-				break
-			} else if s.Queued() && (s.part == nil || !s.part.isAlternative()) {
-				left -= s.nodes
+		own := &seat{Entry: e, priority: e.Priority, since: now + 1}
+		turns := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}}))
+		for s := turns.next(); left >= 0 && s != own; s = turns.next() {
+			if s.Queued() {
+				left -= s.takes()
 			}
 		}
 		if left < 0 && e.NotBefore <= now {
@@ -123,17 +153,22 @@ func (p *Planner) WouldBeCapped(e *Entry) string {
 }
 
 // seat takes an entry that is joining the queue, or whose hold has come or gone.
-func (all *quotas) seat(e *Entry) {
+func (q *Queue) seat(e *Entry) {
+	all := &q.quotas
 	all.unseat(e)
 	pt, list := e.part, all.of(e.Owner)
 	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.WasBooked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
 		return
 	}
 	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
-	if e.seat = s; pt != nil {
+	if e.seat, s.late = s, q.lateUntil(e) != 0; pt != nil {
 		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
 		if shared := pt.spec.Order; shared != nil {
 			s.priority, s.since, s.tieBreak = min(s.priority, shared.MostPriority), int64(shared.Since), shared.TieBreak
+		}
+	} else if s.late {
+		for i := range list {
+			list[i] = list[i].later
 		}
 	}
 	if i := slices.IndexFunc(list, func(q *quota) bool { return q.Nodes < s.nodes }); s.held {
@@ -157,21 +192,37 @@ func (all *quotas) unseat(e *Entry) {
 	e.seat = nil
 }
 
+// lineOf makes the seat's if there is none.
+func (q *quota) lineOf(s *seat) *line {
+	owner := s.Owner
+	if pt := s.part; pt != nil && int(pt.spec.AllPieces) != len(pt.spec.Pieces) {
+		owner = nil
+	}
+	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.owner == owner })
+	if i < 0 {
+		i, q.lines = len(q.lines), append(q.lines, &line{owner: owner})
+	}
+	return q.lines[i]
+}
+
 func (all *quotas) join(s *seat, q *quota) {
-	i, _ := slices.BinarySearchFunc(q.line, s, (*seat).compare)
-	q.line = slices.Insert(q.line, i, s)
+	l := q.lineOf(s)
+	i, _ := slices.BinarySearchFunc(l.seats, s, (*seat).compare)
+	l.seats = slices.Insert(l.seats, i, s)
 	all.count(0, q)
 }
 
 // leave moves the shorter end of the line.
 func (all *quotas) leave(s *seat, q *quota) {
-	i, _ := slices.BinarySearchFunc(q.line, s, (*seat).compare)
-	if i += slices.Index(q.line[i:], s); i < len(q.line)/2 {
-		copy(q.line[1:], q.line[:i])
-		q.line[0], q.line = nil, q.line[1:]
+	l := q.lineOf(s)
+	i, _ := slices.BinarySearchFunc(l.seats, s, (*seat).compare)
+	if i += slices.Index(l.seats[i:], s); i < len(l.seats)/2 {
+		copy(l.seats[1:], l.seats[:i])
+		l.seats[0], l.seats = nil, l.seats[1:]
 	} else {
-		q.line = slices.Delete(q.line, i, i+1)
+		l.seats = slices.Delete(l.seats, i, i+1)
 	}
+	q.lines = slices.DeleteFunc(q.lines, func(l *line) bool { return len(l.seats) == 0 })
 	all.count(0, q)
 }
 
@@ -181,46 +232,6 @@ func (all *quotas) putBack(s *seat, stage int) {
 		s.quotas[s.stage-1].admitted -= s.takes()
 		if s.quotas[s.stage-1].passed--; s.stage < len(s.quotas) {
 			all.leave(s, s.quotas[s.stage])
-		}
-	}
-}
-
-// admit brings the capped entries up to date. It must not be called during a pass.
-func (p *Planner) admit() {
-	for all := &p.quotas; len(all.stale) > 0; all.stale = all.stale[1:] {
-		p.reviewQuota(all.stale[0])
-		all.stale[0].stale = false
-	}
-}
-
-// reviewQuota lets the front of its line pass, as far as that fits. An alternative takes nothing, and stops no other.
-func (p *Planner) reviewQuota(q *quota) {
-	left, open, unseen := q.Nodes-q.busy, true, q.passed
-	for i := 0; i < len(q.line) && (open && left > 0 || unseen > 0); i++ {
-		s := q.line[i]
-		stage, was := slices.Index(s.quotas, q), s.capped()
-		if s.stage > stage {
-			unseen--
-		}
-		if !s.Queued() { // It has started.
-			p.quotas.unseat(s.Entry)
-			i--
-			continue
-		}
-		fits := open && s.nodes <= left
-		if s.part == nil || !s.part.isAlternative() {
-			open, left = fits, left-s.nodes
-		}
-		if !fits {
-			p.quotas.putBack(s, stage)
-		} else if s.stage == stage {
-			q.admitted += s.takes()
-			if s.stage, q.passed = stage+1, q.passed+1; s.stage < len(s.quotas) {
-				p.quotas.join(s, s.quotas[s.stage])
-			}
-		}
-		if s.capped() != was {
-			p.followCap(s.Entry)
 		}
 	}
 }

@@ -15,7 +15,10 @@ import (
 func (q *Queue) weighDeferral(e *Entry) {
 	p := q.planner
 	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
-	far := q.started && near > p.env.Now()
+	far := q.isFar(e)
+	if q.isMisplaced(e) {
+		q.quotas.misplaced = append(q.quotas.misplaced, e)
+	}
 	stranded := e.From == plan.Never || e.capped() || !enough(e.Needs, q.expected)
 	e.SetDeferred(far || stranded && !e.Held)
 	switch {
@@ -33,6 +36,10 @@ func (q *Queue) weighDeferral(e *Entry) {
 			p.ReplanSoon()
 		}
 	})
+}
+
+func (q *Queue) isFar(e *Entry) bool {
+	return q.started && core.Time(e.NotBefore).Add(-q.planner.beginHorizon()) > q.planner.env.Now()
 }
 
 // reserveFrom sets the time from which a part is reserved, or plan.Never. It must not be called during a pass.
@@ -62,16 +69,19 @@ func (p *Planner) noteExpected() {
 			is[class] += absent
 		}
 	}
-	if slices.Equal(was, is) {
+	wasUp := p.up
+	if slices.Equal(was, is) && slices.Equal(wasUp, p.absences.row.Up) {
 		return
 	}
-	p.expected = slices.Clone(is)
+	p.expected, p.up = slices.Clone(is), slices.Clone(p.absences.row.Up)
 	weigh := func(needs []plan.Need, entries ...*Entry) {
-		if enough(needs, was) == enough(needs, is) {
+		if enough(needs, was) == enough(needs, is) && (len(p.quotas.byHolder) == 0 || enough(needs, wasUp) == enough(needs, p.up)) {
 			return
 		}
 		for _, e := range entries {
-			p.weighDeferral(e)
+			if p.weighDeferral(e); e.seat != nil {
+				p.quotas.count(0, e.seat.quotas...)
+			}
 		}
 		p.version++
 		p.Replan()

@@ -43,7 +43,7 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	p.retract(&pt.Entry)
 	pt.Dequeue()
 	pt.Priority = m.Priority
-	p.quotas.seat(&pt.Entry)
+	p.seat(&pt.Entry)
 	pt.Enqueue()
 	p.weighDeferral(&pt.Entry)
 	p.refile(pt)

@@ -264,7 +264,7 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	p.unsavePart(pt)
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
-	p.quotas.seat(&pt.Entry)
+	p.seat(&pt.Entry)
 	pt.Enqueue()
 	delete(p.parts.takes, pt.ID)
 	p.tellAgain(pt)

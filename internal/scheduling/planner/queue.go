@@ -24,8 +24,8 @@ type Queue struct {
 	// started is set once there is a clock. A follower loads its queue before that.
 	started bool
 	version uint64
-	// expected has the nodes of each class that are up or only absent. It is nil until those are known.
-	expected []int32
+	// expected has the nodes of each class that are up or only absent. It and up are nil until those are known.
+	expected, up []int32
 	// margins is by class, and nil if none has any.
 	margins []Margins
 }
@@ -47,7 +47,7 @@ func (q *Queue) Own(e *Entry, account, user string) {
 
 // Add queues an entry. It asks for no pass.
 func (q *Queue) Add(e *Entry) {
-	q.quotas.seat(e)
+	q.seat(e)
 	e.Kind = e.kindInLine()
 	e.Enqueue()
 	q.version++
