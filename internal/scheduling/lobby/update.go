@@ -39,7 +39,7 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 	if change.Requeue = request.Requeue; change.Requeue {
 		err = cmp.Or(err, l.vetRequeue(change, request, ids))
 	} else {
-		err = cmp.Or(err, l.checkAfter(request),
+		err = cmp.Or(err, l.affordsEvents(owner, change), l.checkAfter(request),
 			l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids), l.checkRerun(change, request.Id, ids))
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -21,7 +22,8 @@ const (
 	combinationWeight = 1000
 	combinedWeight    = 400
 	// textWeight is that of a string in a list, beside its bytes.
-	textWeight = 32
+	textWeight  = 32
+	eventWeight = 150
 )
 
 // Weight returns that of a job which a group keeps with this spec. A cluster keeps scripts on disk.
@@ -38,6 +40,14 @@ func Weight(group int, spec *tuttiv1.JobSpec) int {
 		weight += combinations * (combinationWeight + len(spec.Pieces)*combinedWeight)
 	}
 	return weight + workflowWeight + piecesWeight(spec.Pieces)
+}
+
+// EventsWeight returns that of a job's history.
+func EventsWeight(events []*tuttiv1.Event) (weight int) {
+	for _, event := range events {
+		weight += eventWeight + len(event.Text) + len(event.Where) + listWeight(event.Nodes)
+	}
+	return weight
 }
 
 // piecesWeight counts their scripts too.
@@ -114,9 +124,28 @@ func (l *Lobby) weightOf(spec *tuttiv1.JobSpec) int {
 	return l.arrayWeight(spec) + len(indices)*Weight(l.group, jobspec.TaskSpec(spec))
 }
 
+// weights returns those of a user's jobs, and of everybody's.
+func (l *Lobby) weights(user string) (own, all int) {
+	return l.host.Weight(user) + l.arrayWeights[user] + l.growth.byUser[user], l.host.WholeWeight() + l.allArrays + l.growth.whole
+}
+
+// affordsEvents refuses the changes that could be repeated for ever, once their events have taken a user a quarter past the allowance.
+// So a full queue can still be held, and any job released, settled or cancelled.
+func (l *Lobby) affordsEvents(user string, c *rows.Change) error {
+	if c.Admin || c.GetHold() == 0 && c.Limit == nil {
+		return nil
+	}
+	has, all := l.weights(user)
+	if has/5*4 <= min(l.site.Policy.MaxMemory(user), l.site.Policy.WholeMemory()-all/5*4) {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"%s's unfinished jobs and their events count for %.1f MB of the scheduler's memory, which leaves no room for more changes: cancel some, or ask an admin",
+		user, float64(has)/1e6)
+}
+
 func (l *Lobby) affords(user string, more int) error {
-	has := l.host.Weight(user) + l.arrayWeights[user] + l.growth.byUser[user]
-	all := l.host.WholeWeight() + l.allArrays + l.growth.whole
+	has, all := l.weights(user)
 	for _, a := range l.chores.line {
 		if a.unborn() > 0 && a.taskWeight == 0 {
 			a.taskWeight = Weight(l.group, jobspec.TaskSpec(l.outlineOf(a)))

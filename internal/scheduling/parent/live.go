@@ -41,7 +41,19 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 }
 
 // memory is the most that w may take of any one scheduler's. Its clusters have its scripts whole while it is promised.
-func (w *workflow) memory() int { return max(lobby.Weight(core.ParentGroup, w.asked), int(w.stowed)) }
+func (w *workflow) memory() int {
+	return max(lobby.Weight(core.ParentGroup, w.asked), int(w.stowed)) + w.eventsWeight
+}
+
+// weighEvents follows a change to w's history. Its own weight allows for the first event.
+func (g *registry) weighEvents(w *workflow) {
+	events := w.row.History
+	if more := lobby.EventsWeight(events[min(1, len(events)):]) - w.eventsWeight; more != 0 && g.live[w.id] == w {
+		w.eventsWeight += more
+		g.weights[w.spec.User] += more
+		g.wholeWeight += more
+	}
+}
 
 // evict undoes admit and show.
 func (p *Parent) evict(w *workflow) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 func TestAnEnsemblesScriptCountsForEachTaskThatMayBeHeld(t *testing.T) {
@@ -73,9 +72,26 @@ func TestAJobsEventsCountTowardItsWeight(t *testing.T) {
 	for i := range int32(maxHistory) {
 		response[*tuttiv1.UpdateResponse](r, r.call("admin", &tuttiv1.UpdateRequest{Id: first, Priority: new(i + 1)}))
 	}
-	var err error
-	if r.wholeWeight == before {
-		err = fmt.Errorf("%d events count for nothing", len(r.live[first].row.History))
+	with := r.wholeWeight
+	if r.failOver(); with < before+100*maxHistory || r.wholeWeight != with {
+		t.Errorf("it weighed %d, then %d, and %d for a new leader", before, with, r.wholeWeight)
 	}
-	knownbug.Expect(t, "jobs' events count for nobody", err)
+	if r.call("admin", &tuttiv1.CancelRequest{Id: first}); r.wholeWeight != 0 {
+		t.Errorf("%d is left", r.wholeWeight)
+	}
+}
+
+func TestHoldsAndReleasesCannotFillTheMemory(t *testing.T) {
+	r, s := newRig(t), spec("a", "b")
+	r.site.Policy.MachineMemory = 8 * 130_000
+	s.User, s.Array = "u", &tuttiv1.Array{Indices: "1-9"}
+	id := response[*tuttiv1.SubmitResponse](r, r.call("u", &tuttiv1.SubmitRequest{Spec: s})).Job.Id
+	holds := 0
+	for holds < maxHistory && r.call("u", &tuttiv1.UpdateRequest{Id: id, Held: new(true)}).Err == nil {
+		response[*tuttiv1.UpdateResponse](r, r.call("u", &tuttiv1.UpdateRequest{Id: id, Held: new(false)}))
+		holds++
+	}
+	if holds < 2 || r.wholeWeight > 170_000 {
+		t.Errorf("after %d holds the jobs weigh %d", holds, r.wholeWeight)
+	}
 }

@@ -48,10 +48,8 @@ type Parent struct {
 	agreeing *negotiator
 	running  *runner
 
-	// byUser has the live workflows by owner, and weights adds up each owner's.
-	byUser      map[string]map[uint64]*workflow
-	weights     map[string]int
-	wholeWeight int
+	// byUser has the live workflows by owner.
+	byUser map[string]map[uint64]*workflow
 	// lastSubmitted is the latest of any workflow that has been loaded.
 	lastSubmitted core.Time
 	// active has the workflows that did more than wait for their turn at their last
@@ -70,13 +68,12 @@ var (
 
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
-	g := &registry{env: env, site: s, live: map[uint64]*workflow{}, counts: map[tuttiv1.State]int32{}, losses: map[uint64][]*rows.ParentLoss{}}
+	g := &registry{env: env, site: s, live: map[uint64]*workflow{}, counts: map[tuttiv1.State]int32{}, losses: map[uint64][]*rows.ParentLoss{}, weights: map[string]int{}}
 	p := &Parent{
 		registry: g,
 		agreeing: newNegotiator(g),
 		running:  &runner{registry: g, dying: map[uint64]*rows.ParentDying{}, behindLast: map[uint64]bool{}},
 		byUser:   map[string]map[uint64]*workflow{},
-		weights:  map[string]int{},
 		active:   map[uint64]bool{},
 		unsure:   map[uint64]bool{},
 	}
@@ -168,6 +165,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	p.lobby.Names(w.id, w.asked, row.Ticket)
 	p.namesakes.set(w.asked.User, w.asked.Name, w.id, row.Ticket.GetArray() == 0)
 	w.row, w.offered = row, row.Reserved
+	p.weighEvents(w)
 	p.running.noteLingering(w)
 	w.applyChoice()
 	w.applyChanges()

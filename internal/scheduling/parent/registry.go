@@ -26,6 +26,10 @@ type registry struct {
 	counter  rows.ParentCounter
 	observer Observer // or nil
 
+	// weights adds up those of each owner's live workflows.
+	weights     map[string]int
+	wholeWeight int
+
 	// live holds the unfinished workflows.
 	live   map[uint64]*workflow
 	counts map[tuttiv1.State]int32

@@ -24,6 +24,8 @@ type workflow struct {
 	hasSlack    bool
 	stowed      int32
 	parts       []*part
+	// eventsWeight is what its history counts for.
+	eventsWeight int
 	// row changes only in a batch that calls save.
 	row *rows.ParentProgress
 	// summary is replaced and never changed, so other goroutines may read it.
@@ -163,6 +165,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 
 func (g *registry) save(w *workflow) {
 	g.env.Put(core.NumberKey(progressTable, w.id), w.row)
+	g.weighEvents(w)
 }
 
 // announce changes what clients are told, for good.
