@@ -426,3 +426,20 @@ cluster = [{name = 'a', nodes = [{names = 'a[1-2]', cpus = 1, memory = '1G'}]}, 
 		t.Errorf("the last event is %q", got)
 	}
 }
+
+func TestABookingThatAnOutageKeptFromItsStartRunsWithinItsBookedTime(t *testing.T) {
+	for _, group := range []string{parent, "b"} {
+		for _, once := range []bool{false, true} {
+			t.Run(fmt.Sprint(group, " ", once), func(t *testing.T) {
+				s := bookingStage(t, sim.Options{Full: true})
+				booked := booking("booked", "bea", 30, 60, on("a", 2), on("b", 2))
+				booked.NoRequeue = once
+				s.send(0, booked)
+				s.send(27, fault(trace.Kill, group, trace.AllReplicas, 10))
+				r := s.finish(150)
+				r.wantStart("booked", 37, 50)
+				r.wantUndisturbed("booked")
+			})
+		}
+	}
+}

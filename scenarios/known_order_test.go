@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -66,15 +65,6 @@ func TestKnownALowerJobPassesAJointStartThatHasJustMoved(t *testing.T) {
 	s.RunUntil(20)
 	state := s.get("low").Summary.State
 	knownbug.Expect(t, "a stale joint start", errorIf(state == running, "the lower job runs, and the workflow could have started in 2,000 s"))
-}
-
-func TestKnownABookingIsLostToAnOutageAtItsStart(t *testing.T) {
-	s := bookingStage(t, sim.Options{Full: true})
-	s.send(0, booking("booked", "bea", 30, 60, on("a", 2), on("b", 2)))
-	s.send(27, fault(trace.Kill, "b", trace.AllReplicas, 10))
-	s.RunUntil(70)
-	got := s.get("booked").Summary
-	knownbug.Expect(t, "an outage at a booked start", errorIf(got.State == tuttiv1.State_STATE_FAILED, "%s", got.Reason))
 }
 
 // The decoy keeps three nodes idle for its reserved start, and is cancelled when its owner's real job comes.

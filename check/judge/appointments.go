@@ -10,7 +10,7 @@ import (
 var (
 	kept     = newRule(appointments, "T is kept or moves earlier, unless a stated excuse applies")
 	pinned   = newRule(appointments, "a fixed start does not move")
-	booked   = newRule(appointments, "a booking is promised its begin time, and no other")
+	booked   = newRule(appointments, "a booking is promised its begin time, and no other until that has passed")
 	finishes = newRule(appointments, "every job finishes once the faults are over")
 	prompt   = newRule(appointments, "an answer takes under 2 s, through a lost replica or a storm of listings")
 )
@@ -30,7 +30,8 @@ func (t *trial) judgeAppointments(j *job) {
 			continue
 		}
 		if j.Book {
-			t.check(booked, sameT(promise.T, j.Begin), "%v was booked for %.3f, and promised %.3f", j, j.Begin, promise.T)
+			retries := promise.At >= j.Begin && promise.T <= j.Begin+j.Limit
+			t.check(booked, sameT(promise.T, j.Begin) || retries, "%v was booked for %.3f, and promised %.3f", j, j.Begin, promise.T)
 		}
 		// The promise stands until the next event, unless it is missed first.
 		until, next := promise.T, record.Event{}

@@ -75,7 +75,7 @@ func (h *history) takesNodes(u record.Upkeep, from, until float64) bool {
 func (h *history) checkBooking(v *Verdict, j *job) {
 	start := *j.submit.Begin
 	for _, p := range j.promises {
-		if math.Abs(p.Start-start) > blur && !j.triesAgain(p) {
+		if math.Abs(p.Start-start) > blur && !h.triesAgain(j, p) {
 			v.blame(j, "was booked for %v, but promised %v", moment(start), moment(p.Start))
 		}
 	}
@@ -85,9 +85,9 @@ func (h *history) checkBooking(v *Verdict, j *job) {
 	}
 }
 
-// triesAgain reports whether a promise is in a booking's booked time, and follows an attempt that was armed for its start.
-func (j *job) triesAgain(p *record.Promise) bool {
-	return j.mayTryAgain() && *j.submit.Begin-lag < p.At && p.Start <= j.lastStart()+blur
+// triesAgain reports whether a promise is in a booking's booked time, and follows an attempt that was armed for its start, or a fault then.
+func (h *history) triesAgain(j *job, p *record.Promise) bool {
+	return (j.mayTryAgain() || h.keptFromStart(j)) && *j.submit.Begin-lag < p.At && p.Start <= j.lastStart()+blur
 }
 
 func (j *job) mayTryAgain() bool {

@@ -10,7 +10,7 @@ import (
 // lastStart returns the time after which a job that is not running must fail: its limit would pass its
 // deadline, or it is a booking and its booked time is over.
 func (j *job) lastStart() float64 {
-	if !j.described() || j.submit.Deadline == nil && !j.mayTryAgain() {
+	if !j.described() || j.submit.Deadline == nil && !j.isBooking() {
 		return never
 	}
 	var limit float64
@@ -22,7 +22,7 @@ func (j *job) lastStart() float64 {
 		limit = max(limit, shortest)
 	}
 	last := or(j.submit.Deadline, never) - limit
-	if j.mayTryAgain() {
+	if j.isBooking() {
 		last = min(last, *j.submit.Begin+limit)
 	}
 	return last

@@ -14,9 +14,9 @@ import (
 	"tutti/internal/text/units"
 )
 
-// A booking is a workflow that starts at its begin time or never. It is accepted when that start
-// is first promised, which takes every cluster's saved hold. Until then any obstacle ends it, and from
-// then on only the passing of the start. Once it has had go it is like any workflow, but must start again within its booked time.
+// A booking is a workflow that is to start at its begin time. It is accepted when that start
+// is first promised, which takes every cluster's saved hold. Until then any obstacle ends it.
+// Once it has had go, or has missed its start, it is like any workflow, but must start within its booked time.
 
 const (
 	// bookingPatience is how long the children have to accept a booking.
@@ -31,7 +31,7 @@ func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }
 
 func (w *workflow) bookedEnd() core.Time { return w.bookedStart().Add(w.limit()) }
 
-// booked reports whether w starts at its begin time or never.
+// booked reports whether w will take no start but its begin time.
 func (w *workflow) booked() bool { return w.spec.Book && !w.row.Retries }
 
 func (w *workflow) accepted() bool {
@@ -79,12 +79,27 @@ func (n *negotiator) lapsed(w *workflow) string {
 		return ""
 	case w.row.Retries && (n.fencedLoss(w.id) != nil || !n.reached(w, w.bookedEnd())):
 		return ""
-	case w.row.Retries:
+	case w.row.Retries && w.hasLostARun():
 		return "it lost its run, and could not start again within its booked time"
-	case jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 && w.row.NodeSeconds > 0:
+	case w.hasLostARun() && w.row.NodeSeconds > 0:
 		return "its run was given up, and a booking cannot run again"
 	}
 	return "it missed its booked start: " + cmp.Or(w.row.Ticket.GetLastTry(), w.row.Reason)
+}
+
+func (w *workflow) hasLostARun() bool { return jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 }
+
+// retryIfMissed lets a booking that has never been launched take any start in what is left of its booked time.
+func (n *negotiator) retryIfMissed(w *workflow) {
+	hadItsTry := w.hasLostARun() || w.row.Ticket.GetLastTry() != ""
+	if !w.booked() || !w.accepted() || w.bookedInDoubt() || hadItsTry || !n.reached(w, w.bookedStart()) || n.reached(w, w.bookedEnd()) {
+		return
+	}
+	n.dropRound(w)
+	w.row.Accepted, w.row.Retries = true, true
+	n.save(w)
+	n.keepBooking(w)
+	w.hasten()
 }
 
 // failBooking ends one that has lapsed. If it was released from a doubt, it keeps the record of its run.

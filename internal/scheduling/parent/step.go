@@ -103,6 +103,7 @@ func (p *Parent) step(w *workflow) {
 	}
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
+		p.agreeing.retryIfMissed(w)
 		if why := p.agreeing.lapsed(w); why != "" {
 			p.running.failBooking(w, why)
 		} else if p.cannotStart(w) {
