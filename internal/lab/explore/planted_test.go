@@ -58,7 +58,7 @@ var bugs = []bug{
 	{"reserved: any job borrows", "scheduling/child/job.go", "j.Borrows = lobby.Preemptible(spec, row.Ticket) && ", "j.Borrows = "},
 	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "swap(line, begunBy(end, slices.Concat(s.idle, s.cover)), nil)", "s.release(line)"},
 	{"reserved: a job fails before its deadline is lost", "scheduling/lobby/deadline.go", "jobspec.LastStart(spec)+1,", "jobspec.LastStart(spec).Add(-20*time.Second),"},
-	{"capped: runs do not count", "scheduling/planner/cap.go", "q.Nodes-q.busy,", "q.Nodes,"},
+	{"capped: runs do not count", "scheduling/planner/admission.go", "q.Nodes-q.busy,", "q.Nodes,"},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},

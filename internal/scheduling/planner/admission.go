@@ -89,9 +89,9 @@ func (t *turns) compare(a, b *seat) int {
 // reviewQuota lets the front of its lines pass, as far as that fits. An alternative takes nothing, and stops no other.
 func (p *Planner) reviewQuota(q *quota) {
 	var started []*Entry
-	left, unseen := q.Nodes-q.busy, q.passed
+	left, open, unseen := q.Nodes-q.busy, true, q.passed
 	turns, claims := newTurns(q.lines), p.lateClaims(q)
-	for s := turns.next(); s != nil && (left > 0 || unseen > 0); s = turns.next() {
+	for s := turns.next(); s != nil && (open && (left > 0 || len(p.parts.remnants) > 0) || unseen > 0); s = turns.next() {
 		stage := slices.Index(s.quotas, q)
 		if s.stage > stage {
 			unseen--
@@ -100,13 +100,11 @@ func (p *Planner) reviewQuota(q *quota) {
 			started = append(started, s.Entry)
 			continue
 		}
-		fits := s.nodes <= left && s.nodes+claims.against(s) <= left
-		switch p.setPassed(s, stage, fits); {
-		case s.part != nil && s.part.isAlternative():
-		case fits:
-			left -= s.nodes
-		default:
-			left = 0
+		// Those that its last attempt still has are busy, and it cannot start beside them.
+		nodes := max(0, s.nodes-int(Total(p.parts.remnants[s.ID].busy)))
+		fits := open && nodes+claims.against(s) <= left
+		if p.setPassed(s, stage, fits); s.part == nil || !s.part.isAlternative() {
+			open, left = fits, left-nodes
 		}
 	}
 	for _, e := range started {

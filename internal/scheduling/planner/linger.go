@@ -24,7 +24,9 @@ func (p *Planner) Lingers(h *Hold, busy []int32) {
 	}
 	if pt := p.parts.byJob[job]; pt != nil {
 		pt.survey = p.surveyor.begun // Those under way would give its partners that late start too.
-		p.refile(pt)
+		if p.refile(pt); pt.seat != nil {
+			p.quotas.count(0, pt.seat.quotas...)
+		}
 		p.ReplanFor(&pt.Entry)
 	}
 }
