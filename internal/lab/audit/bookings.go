@@ -91,7 +91,7 @@ func (h *history) triesAgain(j *job, p *record.Promise) bool {
 }
 
 func (j *job) mayTryAgain() bool {
-	return j.isBooking() && !j.submit.NoRequeue && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return hold.Armed != nil })
+	return j.isBooking() && !j.submit.NoRequeue && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return hold.Armed != nil && hold.Placed < *j.submit.Begin })
 }
 
 func (h *history) bookingsOn(cluster string) (bookings []*job) {

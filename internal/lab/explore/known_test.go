@@ -26,10 +26,6 @@ func failureOf(t *testing.T, seed uint64, words string) error {
 	return nil
 }
 
-func TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds(t *testing.T) {
-	knownbug.Expect(t, "an outage that ends in a booking's lead", failureOf(t, 1139162766842770, `"b3" was booked for 74.446, and did not start then`))
-}
-
 func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
 	knownbug.Expect(t, "a restored parent forgets", failureOf(t, 19219531973991374, "j21 used from 80."))
 }

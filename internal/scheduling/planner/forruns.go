@@ -81,7 +81,9 @@ func (p *Planner) RoomForRun(need plan.Need, priority, until int64, idle []int32
 	if Total(take) == 0 || p.index.topPriority() <= priority {
 		return take
 	}
-	p.noteCapacity(p.env.Now()) // A higher entry may count on the node that has just been lost.
+	if p.expected != nil {
+		p.noteCapacity(p.env.Now()) // A higher entry may count on the node that has just been lost.
+	}
 	s := &sweep{}
 	s.beginPlan(p, now)
 	swap(&s.line.Timeline, p.forRuns, nil)
