@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -71,4 +73,19 @@ func TestAJobThatWaitsForADrainedNodeLeavesItsCapToOthers(t *testing.T) {
 
 func TestKnownAWorkflowThatWaitsForADrainedNodeKeepsItsCapOnItsOtherClusters(t *testing.T) {
 	knownbug.Expect(t, "E46", errorIf(!passesOneThatLacksItsNode(t, minute, hour, on("b", 1)), "a job waited for an hour beside idle nodes"))
+}
+
+func TestKnownACapCountsASliceAsAWholeNode(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("sliced.toml", []byte("name = 'sliced'\n[policy]\nmax_nodes = 1\n[[cluster]]\nname = 'a'\n"+
+		"[[cluster.nodes]]\nnames = 'a1'\ncpus = 4\nmemory = '4G'\nslices = 4\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	for _, id := range []string{"first", "second"} {
+		s.send(0, job(id, "ann", hour, trace.Piece{Cluster: "a", Nodes: 1, CPUs: 1}))
+	}
+	s.wantAt(10, "first", running)
+	knownbug.Expect(t, "E30", errorIf(s.get("second").Summary.State == pending, "a quarter of a machine fills a cap of one node"))
 }

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -78,4 +79,18 @@ func TestAnAlternativeThatWasTooLongIsTriedWithANewLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.wantAt(9, "due", running)
+}
+
+func TestAnAlternativeThatAQuotaRefusedIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	s := stageAnd(t, twoSites)
+	s.RunUntil(0)
+	offer := &tuttiv1.Offer{Clusters: []string{"b"}, Users: []*tuttiv1.Offer_User{{Theirs: "ann", Ours: "ann"}}, NodeHours: 1}
+	if _, err := sim.Ask[*tuttiv1.PartnersResponse](s.Sim, south, &tuttiv1.PartnersRequest{Name: "north", Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}}); err != nil {
+		t.Fatal(err)
+	}
+	s.send(3, job("guest", "ann", 10, on("a", 1), on("b", 1)))
+	s.send(4, job("filler", "ann", hour, on("a", 4)))
+	s.send(6, job("either", "ann", 5, either(on("a", 1), on("b", 1))))
+	s.finish(60).wantStart("either", 13, 45)
 }

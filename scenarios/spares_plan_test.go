@@ -70,12 +70,14 @@ func TestANodeThatFailsItsPrologIsNotReplacedByABookedOne(t *testing.T) {
 }
 
 func TestNoLowerJobPassesWhileSparesOfAnotherKindArePrepared(t *testing.T) {
-	s, now := taughtOn(t, 1, 11, "")
-	s.send(now, job("busy", "zed", hour, onGPUs(4)))
-	s.send(now+20, ranked(10, job("higher", "ann", hour, onGPUs(11))))
-	s.send(now+21, job("lower", "zed", 10*hour, onGPUs(2)))
-	s.send(now+30, job("w", "pat", 20*hour, on("a", 1), on("b", 1)))
-	s.finish(now+2*hour).wantStart("higher", now+hour, now+hour+minute)
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		s, now := taughtOn(t, 1, 11, "")
+		s.send(now, job("busy", "zed", hour, onGPUs(4)))
+		s.send(now+20, ranked(10, job("higher", "ann", hour, onGPUs(11))))
+		s.send(now+21, job("lower", "zed", 10*hour, append(partners, onGPUs(2))...))
+		s.send(now+30, job("w", "pat", 20*hour, on("a", 1), on("b", 1)))
+		s.finish(now+2*hour).wantStart("higher", now+hour, now+hour+minute)
+	})
 }
 
 func TestNoLowerJobPassesWhileABorrowerIsPrepared(t *testing.T) {

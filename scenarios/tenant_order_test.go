@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -139,4 +140,16 @@ func (s *stage) wantFirstPromise(id string) {
 	if got := s.get(id); got.Summary.State != tuttiv1.State_STATE_PROMISED || got.Attempt != 1 {
 		s.t.Errorf("%s is %v, at attempt %d", id, got.Summary.State, got.Attempt)
 	}
+}
+
+func TestKnownAWideJobReservesNothingPastHundredsOfSlots(t *testing.T) {
+	s := withGPUs(t, 4, 4, "")
+	often := reservation("night", minute, minute, on("a", 1))
+	often.Every = 5 * minute
+	s.send(0, often)
+	s.send(1, job("long", "zed", 48*hour, on("a", 2)))
+	s.send(2, ranked(10, job("wide", "ann", minute, on("a", 8))))
+	s.send(3, job("lower", "zed", 96*hour, on("a", 2)))
+	s.RunUntil(10)
+	knownbug.Expect(t, "F168", errorIf(s.get("lower").Summary.State == running, "a lower job has delayed the wide one by two days"))
 }

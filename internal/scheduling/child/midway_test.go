@@ -1,10 +1,13 @@
 package child
 
 import (
+	"errors"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
 )
 
 // slowly lets time pass with a disk that saves ten times a second, and calls each before every save.
@@ -61,4 +64,20 @@ func TestEndsThatLetNobodyInStopNoPass(t *testing.T) {
 	}
 	coretest.Call(r.Child, "ann", &tuttiv1.CancelRequest{Id: gates[0]})
 	r.want(r.submit(spec("bob", 1, 60, 60)), "running", 0)
+}
+
+func TestKnownALongChangeAtTheParentDelaysOtherStarts(t *testing.T) {
+	r := newRig(t)
+	for second := range 20 {
+		r.until(float64(second))
+		r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Midway: new(true)}}})
+		if second == 0 {
+			coretest.Call(r.Child, "bob", &tuttiv1.SubmitRequest{Spec: spec("bob", 1, 60, 60)})
+		}
+	}
+	var err error
+	if r.jobs.get(1001).queued() {
+		err = errors.New("another user's job has waited for 19 s on an idle cluster")
+	}
+	knownbug.Expect(t, "E44", err)
 }

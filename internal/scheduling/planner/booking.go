@@ -167,7 +167,11 @@ func (p *Planner) dropSparesOnBookings(now core.Time) {
 // sparesInTheWay returns the holds whose spares give way to a part, if that is a booking.
 func (p *Planner) sparesInTheWay(pt *part, now int64) (holds []*Hold) {
 	from := max(now, pt.NotBefore)
-	if !pt.spec.Booked || pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) || !p.base.Fits(pt.Needs, from, pt.Length) {
+	if !pt.spec.Booked || pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) {
+		return nil
+	}
+	// One that was accepted has them even while it is short, or their holds could move there.
+	if pt.Priority != core.KeptPriority && !p.base.Fits(pt.Needs, from, pt.Length) {
 		return nil
 	}
 	for _, h := range p.holds.placed {

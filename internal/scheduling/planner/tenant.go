@@ -115,6 +115,7 @@ func (p *Planner) hasRoomBefore(h *Hold, now int64) bool {
 		}
 		defer lift(p.base, begunBy(held.From, idleOf(p.reservations.list[i:])))()
 	}
+	defer swap(line, p.layBookings(line, now), nil)
 	return within(held.Take, line.Free(now, held.From, nil))
 }
 
