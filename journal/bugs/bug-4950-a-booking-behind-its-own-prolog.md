@@ -1,6 +1,6 @@
 # An outage that ends in a booking's lead can still fail it
 
-**Open.** It breaks the promise that no job takes a booking's nodes. Nothing of the booking runs, and it is shown as `failed`, with the reason.
+**Since fixed, as [E65](bug-E65-short-booking-loses-a-node.md).** It broke the promise that no job takes a booking's nodes. Nothing of the booking runs, and it is shown as `failed`, with the reason.
 
 **Found by** `tutti explore --seed 1139162766842770`, in [the last run](../the-last-seeds.md).
 
@@ -23,4 +23,4 @@ None of 42 small scenarios of such an outage, with and without a rival, showed i
 **Why it stays.** It was found too late to try a change of the planner. Two fixes are untried: keep every node that a granted booking could use until its start has passed,
 or hand a released hold's prepared nodes to the same booking's next attempt.
 
-**Test.** `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds`, which is expected to fail.
+**Test.** `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds`.

@@ -6,6 +6,8 @@
 
 **Fix.** All users' jobs may count for half of the machine's memory. A user may have as much as would be left, so a small job still gets in beside several large queues. A `max_jobs` above the default adds room for itself.
 
-**Still open.** A job's events are bounded, but not weighed. A cluster does not count the parent's parts beside its own jobs, and the parent does not count its guests.
+**Events** are weighed as they are saved. Once they take a user a quarter past the allowance, that user's holds and new limits are refused. A release, a settlement or a cancel never is.
 
-**Tests:** `TestManyUsersTogetherCannotFillTheMemory` and `TestArraysCountTowardTheWholeMemory`. `TestAJobsEventsCountTowardItsWeight` is expected to fail.
+**Still open.** A cluster does not count the parent's parts beside its own jobs, and the parent does not count its guests.
+
+**Tests:** `TestManyUsersTogetherCannotFillTheMemory` and `TestArraysCountTowardTheWholeMemory`. Events have `TestAJobsEventsCountTowardItsWeight` and `TestHoldsAndReleasesCannotFillTheMemory`. `TestKnownPartsCountForNobodyOnACluster` is expected to fail.
