@@ -49,14 +49,16 @@ func TestAYoungerTenantOnlyFillsTheGapsOfOlderOnes(t *testing.T) {
 }
 
 func TestATenantWithNoRoomInThisSlotIsFirstInTheNext(t *testing.T) {
-	s := bookingStage(t, sim.Options{})
-	night := reservation("night", 0, 300, on("a", 4))
-	night.Every, night.Times = 500, 2
-	s.send(0, night)
-	s.send(1, tenant("first", 250, on("a", 4)))
-	s.send(2, tenant("older", 100, on("a", 4)))
-	s.send(10, tenant("younger", 295, on("a", 4)))
-	s.finish(900).wantStart("older", 499.9, 501)
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		s, pieces := bookingStage(t, sim.Options{}), append(partners, on("a", 4))
+		night := reservation("night", 0, 300, pieces...)
+		night.Every, night.Times = 500, 2
+		s.send(0, night)
+		s.send(1, tenant("first", 250, on("a", 4)))
+		s.send(2, tenant("older", 100, pieces...))
+		s.send(10, tenant("younger", 295, pieces[0]))
+		s.finish(900).wantStart("older", 499.9, 501)
+	})
 }
 
 func TestATenantIsGivenMoreTimeOnlyInItsOwnReservation(t *testing.T) {

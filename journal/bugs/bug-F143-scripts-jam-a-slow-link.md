@@ -15,4 +15,6 @@ A cluster begins with 512 KiB of scripts on their way. That grows to 8 MiB while
 
 **Still open.** An ordinary job's script must cross within the 4 s of its start, and a new session sends it again even after that. At 3 Mbit/s behind relays, scripts of 1 MB still jammed the link. `TestAJobStartsThoughItsScriptTakesFiveSecondsToCross` is expected to fail.
 
+We considered sending it ahead in parts, as a hold's is, and did not build that. Parts stay at 2 kB once a round trip takes 10 ms, so 1 MB would take over 5 s on a wide link to a busy leader.
+
 **Tests:** `TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink` and `TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime`.

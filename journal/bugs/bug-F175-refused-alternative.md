@@ -4,7 +4,7 @@
 
 **Cause.** A refusal was kept for good.
 
-**Fix.** It counts for 30 s, or until the limit changes. The combination is then queued again.
+**Fix.** It counts for 30 s, longer among over 3,000 workflows, or until the limit changes. The combination is then queued again.
 
 **Cost.** A refusal that is for good is asked for again twice a minute.
 

@@ -46,10 +46,16 @@ func (pt *part) endsInTime(start core.Time) bool {
 	return pt.wire.Deadline == 0 || int64(start) <= pt.wire.Deadline-pt.wire.Limit
 }
 
+// refusalsEnd returns until when one counts. However long the queue, only a hundred are asked for again in a second.
+func (n *negotiator) refusalsEnd() core.Time {
+	return n.env.Now().Add(max(quotedLife, time.Duration(len(n.live))*time.Second/100))
+}
+
 // forgetRefusals has the combinations tried again whose refusals are old, since a quota may have room by now.
 func (n *negotiator) forgetRefusals(w *workflow) {
 	for _, c := range w.menu.combinations {
-		if c.refusal == c.forgone || !n.reached(w, c.refusedUntil) {
+		inTime := func(pt *part) bool { return pt.endsInTime(n.env.Now()) }
+		if c.refusal == c.forgone || !every(c.parts, inTime) || !n.reached(w, c.refusedUntil) {
 			continue
 		}
 		c.refusal, c.expires = c.forgone, 0
@@ -216,7 +222,7 @@ func (n *negotiator) hasOthers(w *workflow, r *round, refusal string) bool {
 		return false
 	}
 	asked := w.menu.combinationAsked(r)
-	asked.refusal, asked.refusedUntil = refusal, n.env.Now().Add(quotedLife)
+	asked.refusal, asked.refusedUntil = refusal, n.refusalsEnd()
 	return slices.ContainsFunc(w.menu.combinations, func(c *combination) bool { return c.refusal == "" })
 }
 

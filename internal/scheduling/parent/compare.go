@@ -67,7 +67,7 @@ func (n *negotiator) noteComparison(m *menu, done *comparison) {
 		if pt := pl.silent(); pt != nil {
 			c.quoted.reason = pt.link.outOfReach()
 		} else {
-			c.quoted, c.refusal, c.refusedUntil = pl.outlook(now), cmp.Or(c.forgone, pl.refusal()), c.expires
+			c.quoted, c.refusal, c.refusedUntil = pl.outlook(now), cmp.Or(c.forgone, pl.refusal()), n.refusalsEnd()
 		}
 	}
 }

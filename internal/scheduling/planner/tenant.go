@@ -272,14 +272,21 @@ func (l *letting) reserve(pt *part, first int, wanted map[*slot]int) {
 	} else if from == plan.Never {
 		from = 0
 	}
-	for i := first; i < len(l.slots); i++ {
-		if room := l.earliest(pt, &l.slots[i], from-pt.Lead()); room.Take != nil {
-			if l.keep(room); i > first {
-				wanted[&l.slots[i]]++
-			}
-			return
+	if room, i := l.firstRoom(pt, from-pt.Lead()); room.Take != nil {
+		if l.keep(room); i > first {
+			wanted[&l.slots[i]]++
 		}
 	}
+}
+
+// firstRoom is earliest for any slot, and returns that too.
+func (l *letting) firstRoom(pt *part, from int64) (Span, int) {
+	for i := l.slotOf(pt); i < len(l.slots); i++ {
+		if room := l.earliest(pt, &l.slots[i], from); room.Take != nil {
+			return room, i
+		}
+	}
+	return Span{}, -1
 }
 
 func (l *letting) keep(spans ...Span) {
@@ -300,8 +307,8 @@ func (l *letting) serve(pt *part, s *slot, first bool) bool {
 	switch {
 	case pt.state == asked && !turn:
 		q := &wire.Quote{Job: pt.spec.Job, Reason: whyNoRoom(s)}
-		if room.Take != nil {
-			q.Estimate = pt.StartFor(room.From, l.now)
+		if later, _ := l.firstRoom(pt, 0); later.Take != nil {
+			q.Estimate = pt.StartFor(later.From, l.now)
 		}
 		l.answer(pt, q)
 	case pt.state == asked:
