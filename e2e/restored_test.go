@@ -202,20 +202,62 @@ func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
 	}
 }
 
-func TestASiteStartsAsItWasIfARestoreCannotMoveItsData(t *testing.T) {
-	mounted := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" "$0" && exec "$@"`}
+// restoreOnMounts restores site.zip while some folders are mount points, with some options.
+func restoreOnMounts(t *testing.T, sh *shell, options string, folders []string, args ...string) (string, error) {
+	t.Helper()
+	mounted := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `for f in $0; do mount --bind -o ` + options + ` "$f" "$f" || exit; done; exec "$@"`}
 	if out, err := exec.Command(mounted[0], append(mounted[1:], t.TempDir(), "true")...).CombinedOutput(); err != nil {
 		t.Skipf("this machine allows no private mount: %s", out)
 	}
+	restore := sh.command(append([]string{"restore", "site.zip"}, args...)...)
+	restore.Args = slices.Concat(mounted, []string{strings.Join(folders, " "), restore.Path}, restore.Args[1:])
+	restore.Path = must(exec.LookPath(mounted[0]))(t)
+	out, err := restore.CombinedOutput()
+	return string(out), err
+}
+
+func TestASiteStartsAsItWasIfARestoreCannotMoveItsData(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "backup", "site.zip")
 	id := strings.TrimSpace(sh.run(0, "submit", "-q", "-M", "ash", "-t", "1m", "--hold"))
 	sh.run(0, "down")
-	restore := sh.command("restore", "site.zip")
-	restore.Args = slices.Concat(mounted, []string{filepath.Join(string(s.Folder), "processes"), restore.Path}, restore.Args[1:])
-	restore.Path = must(exec.LookPath(mounted[0]))(t)
-	out, _ := restore.CombinedOutput()
-	sh.shows(string(out), "resource busy")
+	out, _ := restoreOnMounts(t, sh, "ro", []string{s.process("parent-replica-2").Data()})
+	sh.shows(out, "read-only file system")
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "show", id), "held")
+}
+
+func TestARestoreLeavesEachFolderOnItsOwnDisk(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	id := strings.TrimSpace(sh.run(0, "submit", "-q", "-M", "ash", "-t", "1m", "--hold"))
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	linked, disk := s.process("ash-replica-3"), filepath.Join(t.TempDir(), "disk")
+	check(t, os.Rename(string(linked), disk))
+	check(t, os.Symlink(disk, string(linked)))
+	mounts := []string{filepath.Dir(string(linked)), string(s.process("ash-replica-1")), s.process("ash-replica-2").Data()}
+	for _, args := range [][]string{nil, {"--group", "ash"}} {
+		if out, err := restoreOnMounts(t, sh, "rw", mounts, args...); err != nil {
+			t.Fatal(out)
+		}
+		must(os.Stat(filepath.Join(disk, "data")))(t)
+		must(os.Readlink(string(linked)))(t)
+		sh.run(0, "up")
+		sh.shows(sh.run(0, "show", id), "held")
+		sh.run(0, "cancel", id)
+		sh.run(0, "down")
+	}
+}
+
+func TestNoReplicaStartsFromARestoreThatWasCutShort(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	check(t, os.WriteFile(filepath.Join(string(s.Folder), "restoring-ash"), nil, 0o600))
+	sh.shows(sh.run(1, "up"), "run `tutti restore` again")
+	gone := string(s.process("ash-replica-1"))
+	check(t, os.RemoveAll(gone))
+	check(t, os.Symlink(filepath.Join(t.TempDir(), "lost", "disk"), gone))
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
 }

@@ -77,6 +77,9 @@ type daemon struct {
 // Run runs the process until ctx ends or it fails.
 func Run(ctx context.Context, config Config) error {
 	d := &daemon{Config: config, home: config.Folder.Process(config.Site, config.Addr)}
+	if err := d.Folder.CheckMoved(d.Site, d.Addr); err != nil {
+		return err
+	}
 	if err := d.loadCredential(); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (f Folder) Processes() ([]Process, error) {
 	for _, entry := range entries {
 		// A process's folder may be a link to another disk.
 		path := filepath.Join(f.processes(), entry.Name())
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
+		if info, err := os.Stat(path); err == nil && info.IsDir() && entry.Name() != lostAndFound {
 			all = append(all, Process(path))
 		}
 	}

@@ -26,7 +26,7 @@ func (f Folder) Lock() (io.Closer, error) {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if name != lockFile && name != "lost+found" && f.join(name) != f.SiteFile() && f.join(name) != f.confirmedFile() && !f.Created() {
+		if name != lockFile && name != lostAndFound && f.join(name) != f.SiteFile() && f.join(name) != f.confirmedFile() && !f.Created() {
 			return nil, fmt.Errorf("%s holds %s but no site's authority: a new site needs an empty folder", f, name)
 		}
 	}

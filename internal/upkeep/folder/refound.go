@@ -31,31 +31,36 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 	if err == nil {
 		err = f.SaveRevoked(authority)
 	}
+	wasWhole := f.CheckMoved(s, Addrs(s)...) == nil
+	if err == nil {
+		err = f.markMoving(s, Addrs(s), true)
+	}
 	if err != nil {
 		return "", err
 	}
-	// Between the two renames there are no processes, so a crash never leaves a mixture.
-	aside = f.processes() + time.Now().Format(".before-20060102-150405.000")
-	if err := os.Rename(f.processes(), aside); errors.Is(err, fs.ErrNotExist) {
-		aside = ""
-	} else if err != nil {
-		return "", err
+	if exists(f.processes()) {
+		aside = f.processes() + time.Now().Format(".before-20060102-150405.000")
+		err = moveProcesses(f.processes(), aside)
 	}
 	// A site file from the backup would not suit an authority that still knows of later edits.
 	// Otherwise the authority waits, since its mark shuts the old data out.
-	if _, missing := os.Stat(f.SiteFile()); errors.Is(missing, fs.ErrNotExist) {
+	if _, missing := os.Stat(f.SiteFile()); err == nil && errors.Is(missing, fs.ErrNotExist) {
 		err = f.saveAuthority(authority)
 	}
 	if err == nil {
 		err = f.record(s, text, authority)
 	}
-	if err != nil && aside != "" {
-		err = errors.Join(err, os.Rename(aside, f.processes()))
-	}
 	if err != nil {
-		return "", err
+		undone := moveProcesses(aside, f.processes())
+		if undone == nil && wasWhole {
+			undone = f.markMoving(s, Addrs(s), false)
+		}
+		return "", errors.Join(err, undone)
 	}
-	return aside, errors.Join(keepPrograms(s, aside, fresh), os.Rename(fresh, f.processes()), syncDir(string(f)))
+	if err := errors.Join(keepPrograms(s, aside, fresh), moveProcesses(fresh, f.processes())); err != nil {
+		return aside, err
+	}
+	return aside, f.markMoving(s, Addrs(s), false)
 }
 
 // keepPrograms gives new agents the records of the old ones' node programs, since their nodes are still owed those epilogs.

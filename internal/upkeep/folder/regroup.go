@@ -2,7 +2,6 @@ package folder
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"time"
 
@@ -30,17 +29,19 @@ func (f Folder) RefoundGroup(s *site.Site, group int, authority *pki.Authority, 
 	if err == nil {
 		err = errors.Join(f.saveAuthority(authority), f.SaveRevoked(authority))
 	}
+	if err == nil {
+		err = f.markMoving(s, replicas, true)
+	}
 	for _, addr := range replicas {
 		if err == nil {
-			err = swap(f.Process(s, addr), processIn(fresh, s, addr), processIn(aside, s, addr))
+			err = moveProcess(f.Process(s, addr), processIn(aside, s, addr))
+		}
+		if err == nil {
+			err = moveProcess(processIn(fresh, s, addr), f.Process(s, addr))
 		}
 	}
-	return aside, errors.Join(err, syncDir(f.processes()))
-}
-
-func swap(place, fresh, aside Process) error {
-	if err := os.Rename(string(place), string(aside)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if err = errors.Join(err, syncDir(f.processes())); err != nil {
+		return aside, err
 	}
-	return os.Rename(string(fresh), string(place))
+	return aside, f.markMoving(s, replicas, false)
 }
