@@ -71,13 +71,15 @@ func (f folder) remove() error {
 	return err
 }
 
+var errNewer = errors.New("a later version has run a script here")
+
 func (f folder) spec() (*rows.WatchdogSpec, error) {
 	spec := &rows.WatchdogSpec{}
 	switch err := f.read(specFile, spec); {
 	case err != nil:
 		return nil, err
 	case spec.Version > formatVersion:
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", f.path(specFile), spec.Version, formatVersion)
+		return nil, fmt.Errorf("%w: %s has format %d, and this program reads format %d", errNewer, f.path(specFile), spec.Version, formatVersion)
 	case spec.Order == nil || spec.Scratch == "": // A file that is cut between two fields still parses.
 		return nil, fmt.Errorf("%s is %w", f.path(specFile), errDamaged)
 	}

@@ -60,6 +60,7 @@ type Scripts struct {
 	lookAt     core.Time // when News next looks for stalled watchdogs
 	damage     error     // names the records that cannot be read, and have no watchdog
 	damaged    []folder
+	newer      error // names a record that a later version has left, and that has no watchdog
 
 	// draining counts the tunnels of forgotten scripts that still carry their last bytes.
 	draining sync.WaitGroup
@@ -76,6 +77,9 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	s, err := openReadable(dir, background)
 	if err != nil {
 		return nil, err
+	}
+	if s.newer != nil {
+		return nil, errors.Join(s.newer, s.Close())
 	}
 	for _, f := range s.damaged { // They are as good as lost, and their scripts have been killed as such.
 		if err := f.remove(); err != nil {
@@ -167,6 +171,9 @@ func (s *Scripts) adopt(f folder) error {
 	case damaged:
 		s.damaged = append(s.damaged, f)
 		s.damage = errors.Join(s.damage, fmt.Errorf("%w, and its watchdog is gone: see that nothing of its job runs here, and then remove %s", err, f))
+		return nil
+	case errors.Is(err, errNewer) && !anyWatchdog(func(other folder) bool { return other == f }):
+		s.newer = fmt.Errorf("%w. If the site has been restored since, remove %s", err, f)
 		return nil
 	case err != nil:
 		return err
