@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
@@ -185,7 +187,7 @@ func TestGoingOnFromOneOldDiskGivesNoIDTwice(t *testing.T) {
 func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	s.terminate("ash-replica-3")
-	s.running(s.spec(1, time.Hour, "sleep 1000"))
+	lost := s.running(s.spec(1, time.Hour, "sleep 1000")).Summary.Id
 	for _, n := range []string{"1", "2"} {
 		s.terminate("ash-replica-" + n)
 		check(t, os.RemoveAll(s.process("ash-replica-"+n).Data()))
@@ -195,11 +197,17 @@ func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
 		check(t, replica.Start())
 		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
 	}
-	s.submit(simulated(4, time.Hour, "ash"))
+	wide := s.submit(simulated(4, time.Hour, "ash")).Id
 	sh.run(0, "restart")
 	if class := must(s.client.Status(s.ctx, "ash"))(t).Classes[0]; class.Busy != 1 || class.Down != 0 {
 		t.Errorf("its nodes are %v", class)
 	}
+	sh.run(0, "credential", "ann")
+	if _, err := s.open(filepath.Join(sh.home, "ann.pem")).Cancel(s.ctx, lost); err == nil {
+		t.Error("a user has cancelled a job whose owner nobody knows")
+	}
+	sh.shows(sh.run(0, "cancel", fmt.Sprint(lost)), "cancelled")
+	s.await(wide, "a start", inState(tuttiv1.State_STATE_RUNNING))
 }
 
 // restoreOnMounts restores site.zip while some folders are mount points, with some options.

@@ -44,22 +44,27 @@ func TestGoingOnFromOneOldDiskRunsNothingTwice(t *testing.T) {
 	s.finish(ends, tuttiv1.State_STATE_COMPLETED)
 }
 
-// cancelAndGoBack cancels a job, does something more, and puts all of ash's folders back to before that. It returns an error if the job then runs.
-func cancelAndGoBack(t *testing.T, more func(*site)) error {
+// cancelAndGoBack cancels a job, does something more, and puts all of some groups' folders back to before that. It returns an error if the job then runs.
+func cancelAndGoBack(t *testing.T, more func(*site), groups ...string) error {
 	sh, s := newOperatedSite(t, smallSite)
 	first := s.running(simulated(4, time.Hour, "ash")).Summary.Id
 	spec := s.spec(1, time.Hour, "true")
 	spec.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
 	id, saved := s.submit(spec).Id, t.TempDir()
-	replicas, pids := []string{"ash-replica-1", "ash-replica-2", "ash-replica-3"}, s.pids()
 	folderOf := func(name string) string { return filepath.Dir(s.process(name).Data()) }
+	var replicas []string
+	cp, pids := []string{"-a", "-t", saved}, s.pids()
+	for i := range 3 * len(groups) {
+		name := fmt.Sprint(groups[i/3], "-replica-", i%3+1)
+		replicas, cp = append(replicas, name), append(cp, folderOf(name))
+	}
 	for _, name := range replicas {
 		if pids[name] == 0 {
 			t.Fatal(name, "is not running")
 		}
 		check(t, syscall.Kill(pids[name], syscall.SIGSTOP))
 	}
-	copied := exec.Command("cp", "-a", folderOf(replicas[0]), folderOf(replicas[1]), folderOf(replicas[2]), saved).Run()
+	copied := exec.Command("cp", cp...).Run()
 	for _, name := range replicas {
 		check(t, syscall.Kill(pids[name], syscall.SIGCONT))
 	}
@@ -82,13 +87,20 @@ func cancelAndGoBack(t *testing.T, more func(*site)) error {
 	return nil
 }
 
+// marksTold is ample time for the parent to hear of a change, which a cluster tells it within 2 s.
+const marksTold = 15 * time.Second
+
 func TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs(t *testing.T) {
 	check(t, cancelAndGoBack(t, func(s *site) {
 		s.submit(simulated(1, 0, "ash"))
-		time.Sleep(15 * time.Second) // The parent is told of new ids every 10 s.
-	}))
+		time.Sleep(marksTold)
+	}, "ash"))
 }
 
-func TestKnownALossWithNoLaterSubmissionIsNotNoticed(t *testing.T) {
-	knownbug.Expect(t, "folders go back whole", cancelAndGoBack(t, func(*site) {}))
+func TestALossWithNoLaterSubmissionIsNoticed(t *testing.T) {
+	check(t, cancelAndGoBack(t, func(*site) { time.Sleep(marksTold) }, "ash"))
+}
+
+func TestKnownNobodyNoticesIfTheParentGoesBackToo(t *testing.T) {
+	knownbug.Expect(t, "E9", cancelAndGoBack(t, func(*site) {}, "parent", "ash"))
 }

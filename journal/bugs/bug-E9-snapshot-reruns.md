@@ -8,6 +8,8 @@
 
 **Fix.** Narrowed. That word, or an agent's of a start that the rows lack, has all jobs held and fenced as after a restore. A cluster's new leader starts none of its old scripts for up to 1.5 s, until the parent has been heard.
 
-**Still open.** A loss with no later submission and no later start still running is not noticed, nor is any in time while the parent is out of reach. A count of writes in place of the last id would close the first, and was not built.
+A loss with no later submission was still missed. So neighbours also remember a scheduler's *progress*, which grows with every cancel, hold or end, and is told at once, at most every 2 s. It is kept in the range of job numbers, so a restore's jump passes it with no rule of its own. The log's index would not do, since a restore begins that afresh.
 
-**Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs`. `TestKnownALossWithNoLaterSubmissionIsNotNoticed` is expected to fail.
+**Cannot be fixed.** If the parent has gone back too, every disk is that of a site which was switched off at that moment. If it is out of reach, the cluster sees just what one sees that has restarted in a partition, and that one must go on. The first must hold its jobs and the second must not. No copy is left of the later jobs.
+
+**Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs` and `TestALossWithNoLaterSubmissionIsNoticed`. `TestKnownNobodyNoticesIfTheParentGoesBackToo` is expected to fail.

@@ -882,7 +882,9 @@ type LobbyMark struct {
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Noticed int64  `protobuf:"varint,3,opt,name=noticed,proto3" json:"noticed,omitempty"`
 	// Unheld is the highest id among the jobs that are yet to be held because data has been lost, or zero.
-	Unheld        uint64 `protobuf:"varint,4,opt,name=unheld,proto3" json:"unheld,omitempty"`
+	Unheld uint64 `protobuf:"varint,4,opt,name=unheld,proto3" json:"unheld,omitempty"`
+	// Progress is as in a JobNews.
+	Progress      uint64 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +943,13 @@ func (x *LobbyMark) GetNoticed() int64 {
 func (x *LobbyMark) GetUnheld() uint64 {
 	if x != nil {
 		return x.Unheld
+	}
+	return 0
+}
+
+func (x *LobbyMark) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
 	}
 	return 0
 }
@@ -1026,12 +1035,13 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x03R\x05ended\x12\x1b\n" +
-	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"g\n" +
+	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"\x83\x01\n" +
 	"\tLobbyMark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\anoticed\x18\x03 \x01(\x03R\anoticed\x12\x16\n" +
-	"\x06unheld\x18\x04 \x01(\x04R\x06unheldB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x06unheld\x18\x04 \x01(\x04R\x06unheld\x12\x1a\n" +
+	"\bprogress\x18\x05 \x01(\x04R\bprogressB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_lobby_proto_rawDescOnce sync.Once

@@ -1725,9 +1725,12 @@ type JobNews struct {
 	// once its own have all been heard, or have surely stopped, and says so then even if it was not asked.
 	Fenced *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
 	// Last is the sender's latest id, and heard the latest that it was ever told of the receiver's. Either may be left out.
-	Last   uint64          `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
-	Heard  uint64          `protobuf:"varint,401,opt,name=heard,proto3" json:"heard,omitempty"`
-	Naming *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
+	Last  uint64 `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
+	Heard uint64 `protobuf:"varint,401,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Progress and heard_progress are the same for a number that also grows as jobs end or are held.
+	Progress      uint64          `protobuf:"varint,402,opt,name=progress,proto3" json:"progress,omitempty"`
+	HeardProgress uint64          `protobuf:"varint,403,opt,name=heard_progress,json=heardProgress,proto3" json:"heard_progress,omitempty"`
+	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
 	// Remnant, from a restored parent, names an attempt. The child answers with the rest.
 	Remnant       *Remnant `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1809,6 +1812,20 @@ func (x *JobNews) GetLast() uint64 {
 func (x *JobNews) GetHeard() uint64 {
 	if x != nil {
 		return x.Heard
+	}
+	return 0
+}
+
+func (x *JobNews) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *JobNews) GetHeardProgress() uint64 {
+	if x != nil {
+		return x.HeardProgress
 	}
 	return 0
 }
@@ -4954,7 +4971,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x84\x06\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xc9\x06\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -4962,7 +4979,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x12\x1b\n" +
 	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x12\x13\n" +
 	"\x04last\x18\x90\x03 \x01(\x04R\x04last\x12\x15\n" +
-	"\x05heard\x18\x91\x03 \x01(\x04R\x05heard\x123\n" +
+	"\x05heard\x18\x91\x03 \x01(\x04R\x05heard\x12\x1b\n" +
+	"\bprogress\x18\x92\x03 \x01(\x04R\bprogress\x12&\n" +
+	"\x0eheard_progress\x18\x93\x03 \x01(\x04R\rheardProgress\x123\n" +
 	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12.\n" +
 	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x1aq\n" +
 	"\x03End\x12\x10\n" +

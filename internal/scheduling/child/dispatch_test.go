@@ -28,7 +28,7 @@ func TestLargeScriptsAreLaunchedAFewAtATimeAndInOrder(t *testing.T) {
 		t.Helper()
 		r.host.Time = core.Time(at(seconds))
 		r.host.Settle(r.Child)
-		sent := r.host.Drain()
+		sent := withoutMarks(r.host.Drain())
 		for _, order := range sent {
 			if job := order.Message.GetToAgent().GetStart().GetJob(); job != next {
 				t.Fatalf("job %d was started when it was the turn of %d", job, next)

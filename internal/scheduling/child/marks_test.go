@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 )
 
@@ -22,4 +23,37 @@ func TestAClusterWhoseDataHasGoneBackSaysSoAndUsesNoIDAgain(t *testing.T) {
 	if r.until(1); r.submit(spec("u", 1, 60, 60)) <= first+5000 {
 		t.Error("an id is used again")
 	}
+}
+
+func withoutMarks(all []coretest.Sent) []coretest.Sent {
+	return slices.DeleteFunc(all, func(sent coretest.Sent) bool { return sent.Message.GetToParent().GetJobNews().GetProgress() != 0 })
+}
+
+func TestTheParentIsToldOfWhateverAJobMustNotForget(t *testing.T) {
+	r, told := newRig(t), uint64(0)
+	wantTold := func(what string, by float64) {
+		t.Helper()
+		before := told
+		r.until(by)
+		for _, m := range r.heard {
+			told = max(told, m.GetJobNews().GetProgress())
+		}
+		if told == before {
+			t.Errorf("it was not told of %s", what)
+		}
+		r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Heard: 2001, HeardProgress: told}}})
+		if r.lobby.HasFence() {
+			t.Fatalf("after %s, it took its data to have gone back", what)
+		}
+	}
+	r.submit(spec("u", 1, 60, 18))
+	later := spec("u", 1, 60, 60)
+	later.Begin = r.host.Time.Seconds() + 1000
+	id := r.submit(later)
+	wantTold("a submission", 5)
+	call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(true)})
+	wantTold("a hold", 10)
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: id})
+	wantTold("a cancel", 15)
+	wantTold("an end", 25)
 }

@@ -26,6 +26,7 @@ func silentScript(t *testing.T, limit, end float64, outcome wire.Outcome) (*rig,
 
 func TestNoStartIsLostToNodesThatASilentScriptKeeps(t *testing.T) {
 	r, _ := silentScript(t, 10, 10, wire.Outcome_OUTCOME_TIMEOUT)
+	r.host.Sent = withoutMarks(r.host.Sent)
 	part := r.partOf(1000, "v", 8, time.Minute)
 	r.book(part, 1, 17)
 	r.untilAlone(17)

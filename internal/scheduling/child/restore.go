@@ -148,8 +148,15 @@ func (c *Child) unwanted(job uint64) bool {
 		return true
 	}
 	row := c.findJob(job)
+	if row == nil {
+		return c.lobby.CancelledStray(job) != nil
+	}
 	return jobspec.Finished(row.GetState()) || row.GetUnseen() != 0 && c.finds.Of(job) == nil
 }
+
+func (c host) HasStrays(id uint64) bool { return c.fleet.HasStrays(id) }
+
+func (c host) KillStrays(id uint64) { c.fleet.KillStrays(id) }
 
 func (c host) LastStart(id uint64) core.Time { return jobspec.LastStart(c.jobs.get(id).spec) }
 

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,4 +46,9 @@ func (f *Fleet) refuseRestart(r *Run) {
 		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(f.env.Now()), Detail: "its script was gone after a restore"})
 		f.judge(r)
 	}
+}
+
+// HasStrays reports whether KillStrays would find any of a job's.
+func (f *Fleet) HasStrays(job uint64) bool {
+	return slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.forgotten(func(other uint64) bool { return other == job })) > 0 })
 }

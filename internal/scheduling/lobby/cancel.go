@@ -42,7 +42,7 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 	id := request.Id
 	owner := l.ownerOf(id)
 	if owner == "" {
-		return nil, l.Absent(id)
+		return l.vetCancelOfLost(by, request)
 	}
 	if err := jobspec.MayCancel(owner, by.user, by.admin); err != nil {
 		return nil, err
@@ -56,6 +56,7 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "only_queued takes no array: name the tasks of %d", id)
 	}
 	return func() {
+		l.noteProgress()
 		if unfinished {
 			l.host.Cancel(id, cancelledBy(by.user))
 		} else if a := l.arrays[id]; a != nil {

@@ -42,7 +42,7 @@ func (l *Lobby) newID(spec *tuttiv1.JobSpec) uint64 {
 		first, _ := l.numbersFor(spec)
 		l.host.SkipTo(first - 1)
 	}
-	l.tellLastSoon()
+	l.noteProgress()
 	return l.host.NewID()
 }
 

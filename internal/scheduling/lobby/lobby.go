@@ -161,8 +161,9 @@ type Lobby struct {
 
 	// long is nil where ids count from 1.
 	long *longIDs
-	// marking is pending while the neighbours have yet to be told of the latest id.
-	marking timers.Timer
+	// marking is pending while the neighbours have yet to be told of some progress. They were last at markedAt, or the term began then.
+	marking  timers.Timer
+	markedAt core.Time
 
 	fence   restoreFence
 	setback setback
@@ -229,6 +230,7 @@ func (l *Lobby) Load(key core.Key, value []byte) error {
 
 // Start follows the last Load.
 func (l *Lobby) Start() {
+	l.markedAt = l.env.Now()
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		a := l.arrays[id]
 		l.countArray(a, 1)
@@ -257,6 +259,7 @@ func (l *Lobby) Start() {
 // Requeued is called when an attempt that had begun is over, and the job is back in
 // the queue. A hold that came too late for that attempt takes it out again.
 func (l *Lobby) Requeued(id uint64) {
+	l.noteProgress()
 	if job, ok := l.changeable(id); ok && holdOn(job.Ticket) != 0 {
 		t := revised(job.Ticket)
 		t.Hold = holdOn(t)
@@ -280,6 +283,7 @@ func (l *Lobby) changeable(id uint64) (Job, bool) {
 
 // Ended is called once for each job, when it is no longer live.
 func (l *Lobby) Ended(id uint64, job Job) {
+	l.noteProgress()
 	delete(l.names, id)
 	l.deadlines.forget(id)
 	l.tellEnd(id, job.State)

@@ -12,11 +12,13 @@ import (
 )
 
 // A group whose folders have all gone back cannot tell that from them. But ids only grow, even through a restore, so
-// each scheduler remembers how far its neighbours' had come. One that is behind says so, and uses none of those ids again.
+// each scheduler remembers how far its neighbours' had come, and their progress.
+// One that is behind says so, and uses none of those ids again.
 const (
 	markTable = 'M'
-	// markEvery bounds how much of a loss can go unnoticed, and lossShown is how long one is warned of.
-	markEvery = 10 * time.Second
+	// markEvery bounds how much of a loss can go unnoticed. A new leader lets it pass first, lest it make up what it has lost
+	// before it has heard of that. LossShown is how long a loss is warned of.
+	markEvery = marksPatience + 500*time.Millisecond
 	lossShown = units.Day
 )
 
@@ -28,15 +30,23 @@ func (l *Lobby) markOf(group int) *rows.LobbyMark {
 	return mark
 }
 
-// tellLastSoon follows a new id.
-func (l *Lobby) tellLastSoon() {
+// progress only grows. It passes the last job number by no more than one in each markEvery, so a restore's jump passes it too.
+func (l *Lobby) progress() uint64 {
+	return max(l.markOf(l.group).Progress, l.host.LastID()/core.MaxGroups)
+}
+
+// noteProgress follows whatever a job could not safely be without: its id, a hold, a cancel, or the end of an attempt.
+func (l *Lobby) noteProgress() {
 	if l.marking.Pending() || l.env.Faultless() {
 		return
 	}
-	l.timers.Set(&l.marking, l.env.Now().Add(markEvery), func() {
+	l.timers.Set(&l.marking, max(l.env.Now(), l.markedAt.Add(markEvery)), func() {
+		mark := l.markOf(l.group)
+		mark.Progress, l.markedAt = l.progress()+1, l.env.Now()
+		l.env.Put(markKey(l.group), mark)
 		for group := range l.site.Groups() {
 			if group != l.group && group == l.toward(group) {
-				l.host.Tell(group, &wire.JobNews{Last: l.host.LastID()})
+				l.host.Tell(group, &wire.JobNews{Last: l.host.LastID(), Progress: mark.Progress})
 			}
 		}
 	})
@@ -44,27 +54,32 @@ func (l *Lobby) tellLastSoon() {
 
 // compareMarks opens a session.
 func (l *Lobby) compareMarks(neighbour int) {
-	if last, heard := l.host.LastID(), l.markOf(neighbour).Last; (last >= core.MaxGroups || heard != 0) && !l.env.Faultless() {
-		l.host.Tell(neighbour, &wire.JobNews{Last: last, Heard: heard})
+	if last, heard := l.host.LastID(), l.markOf(neighbour); (last >= core.MaxGroups || heard.Last != 0) && !l.env.Faultless() {
+		l.host.Tell(neighbour, &wire.JobNews{Last: last, Progress: l.progress(), Heard: heard.Last, HeardProgress: heard.Progress})
 	}
 }
 
 func (l *Lobby) hearMarks(neighbour int, news *wire.JobNews) {
-	if news.Last >= core.MaxGroups && news.Last > l.markOf(neighbour).Last {
-		l.env.Put(markKey(neighbour), &rows.LobbyMark{Last: news.Last})
+	if news.Last >= core.MaxGroups {
+		if known := l.markOf(neighbour); news.Last > known.Last || news.Progress > known.Progress {
+			l.env.Put(markKey(neighbour), &rows.LobbyMark{Last: max(news.Last, known.Last), Progress: max(news.Progress, known.Progress)})
+		}
 	}
-	if last, now := l.host.LastID(), l.env.Now(); news.Heard > last {
+	if last, now := l.host.LastID(), l.env.Now(); news.Heard > last || news.HeardProgress != 0 && news.HeardProgress > l.progress() {
 		l.env.Put(markKey(l.group), &rows.LobbyMark{Last: news.Heard, After: last, Noticed: int64(now)})
 		l.WentBack()
-		l.host.SkipTo(max(news.Heard/core.MaxGroups, jobspec.NumberAt(now)))
+		l.host.SkipTo(max(news.Heard/core.MaxGroups, news.HeardProgress, jobspec.NumberAt(now)))
 	}
 }
 
 // Warnings tells of such a loss.
 func (l *Lobby) Warnings() []string {
 	mark := l.markOf(l.group)
-	if mark.Last == 0 || l.env.Now() > core.Time(mark.Noticed).Add(lossShown) {
+	switch {
+	case mark.Last == 0 || l.env.Now() > core.Time(mark.Noticed).Add(lossShown):
 		return nil
+	case mark.Last <= mark.After:
+		return []string{jobspec.WentBack + ": its jobs were held, since it has lost what became of some"}
 	}
 	return []string{fmt.Sprintf("%s: it has lost its jobs from %d to at least %d, and earlier ones may run again", jobspec.WentBack, mark.After+core.MaxGroups, mark.Last)}
 }
