@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scripts/watchdog"
 )
 
 // countsItsStarts notes each in a file of its job's, and runs a step on all its nodes once it is told to end.
@@ -19,6 +21,11 @@ func (s *site) awaitStarts(id uint64, want int) {
 	if got := count(); got != want {
 		s.Fatalf("job %d has started %d times, want %d", id, got, want)
 	}
+}
+
+func (s *site) awaitAdoption(id uint64) {
+	s.Helper()
+	s.await(id, "its adoption", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "found on its nodes") })
 }
 
 func TestARestoredClusterAdoptsTheJobsThatBeganAfterItsBackup(t *testing.T) {
@@ -64,7 +71,7 @@ func TestARestoredClusterAdoptsTheJobsThatBeganAgainAfterItsBackup(t *testing.T)
 	}
 	s.restoreAlone(sh, "ash")
 	for _, id := range both {
-		s.await(id, "its adoption", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "found on its nodes") })
+		s.awaitAdoption(id)
 		sh.run(0, "signal", "USR1", fmt.Sprint(id))
 		s.read(fmt.Sprint("signal", id))
 	}
@@ -80,4 +87,60 @@ func TestARestoredClusterAdoptsTheJobsThatBeganAgainAfterItsBackup(t *testing.T)
 	if s.wantCharge(job, used-4, used+2); job.Attempt-job.FalseStarts != 1 || used < 6 {
 		t.Errorf("it ended as %v", job)
 	}
+}
+
+func TestARestoredClusterLearnsOfALongerLimit(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("1m"))
+	id := s.running(s.spec(2, time.Hour, countsItsStarts)).Summary.Id
+	s.awaitStarts(id, 1)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "limit", "--to", "2h", fmt.Sprint(id))
+	s.restoreAlone(sh, "ash")
+	s.await(id, "its longer limit", func(job *tuttiv1.Job) bool { return job.Spec.Limit == 7200 })
+	s.touch(fmt.Sprint("end", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestARestoredClusterAdoptsAJobThatAwaitsAReplacement(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("1m"))
+	spec := s.spec(4, time.Hour, countsItsStarts)
+	spec.Held, spec.Pieces[0].OnNodeLoss = true, tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "release", fmt.Sprint(id))
+	s.nodesNow(id)
+	s.awaitStarts(id, 1)
+	s.terminate("ash-agent-4")
+	check(t, watchdog.StopAll(s.process("ash-agent-4").Data()))
+	check(t, os.RemoveAll(s.process("ash-agent-4").Data()))
+	s.eventually("the node's death", func() bool { return sh.command("dead", "ash4").Run() == nil })
+	s.restoreAlone(sh, "ash")
+	s.awaitAdoption(id)
+	sh.run(0, "resume", "ash4")
+	s.awaitEvent(id, "replaced a lost node with ash4")
+	s.touch(fmt.Sprint("end", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.awaitStarts(id, 1)
+}
+
+func TestAJobIsAdoptedOnANodeThatTheBackupKeepsForASilentScript(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("1m"))
+	first := s.running(s.spec(4, time.Hour, countsItsStarts)).Summary.Id
+	later := s.submit(s.spec(1, time.Hour, countsItsStarts)).Id
+	s.awaitStarts(first, 1)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "drain", "ash1")
+	s.touch(fmt.Sprint("end", first))
+	s.awaitStarts(later, 1)
+	s.terminate("ash-agent-1")
+	s.loseDisks("ash")
+	sh.run(0, "restore", "--group", "ash", "site.zip")
+	for _, n := range []string{"1", "2", "3"} {
+		replica := sh.command("replica", "ash", n)
+		check(t, replica.Start())
+		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+	}
+	s.awaitAdoption(later)
+	s.touch(fmt.Sprint("end", later))
+	s.finish(later, tuttiv1.State_STATE_COMPLETED)
 }

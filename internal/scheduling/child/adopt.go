@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -93,8 +93,11 @@ func (c *Child) settleFind(id uint64, allHeard bool) {
 	if j == nil || j.row.Until != 0 {
 		return
 	}
+	if !find.Frozen() { // One that is may be the earlier.
+		c.fleet.GiveWay(find)
+	}
 	overdue := c.env.Now().Sub(find.Since) >= c.site.Policy.NodeTimeout
-	goesOnShort := j.spec.Pieces[0].OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_CONTINUE && (allHeard || overdue)
+	goesOnShort := jobspec.Outlives(j.spec.Pieces[0].OnNodeLoss) && (allHeard || overdue)
 	whole := find.Nodes() == j.Asked() || find.Nodes() < j.Asked() && goesOnShort
 	switch {
 	case whole && !find.Spoilt() && (allHeard || !find.Frozen()) && c.fleet.MayAdopt(find, c.lobby.Scripted(j.forLobby())):
@@ -133,6 +136,19 @@ func (c *Child) adoptFind(j *job, find *fleet.Find) {
 	c.note(j, "found on its nodes after a restore")
 	j = c.redescribe(j)
 	task, _ := c.taskOf(j)
-	c.fleet.Adopt(find, task, func(run *fleet.Run) { c.markRunning(j, run, start) })
+	c.fleet.Adopt(find, task, j.Asked(), func(run *fleet.Run) { c.markRunning(j, run, start) })
 	c.planner.Replan()
+}
+
+// adoptLimits learns from an inventory of the time that running jobs were given after the backup.
+func (c *Child) adoptLimits(agent int, shares []*wire.ShareState) {
+	for _, state := range shares {
+		run, limit := c.fleet.Outgrown(agent, state)
+		if run == nil || core.GroupOf(run.ID.Job) != c.cluster.Group {
+			continue
+		}
+		if j := c.jobs.get(run.ID.Job); j != nil && c.runOf(j) == run {
+			c.setLongerLimit(j, run, limit.Seconds(), "found with a longer limit after a restore")
+		}
+	}
 }

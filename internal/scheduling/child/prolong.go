@@ -55,17 +55,21 @@ func (c *Child) prolongJob(j *job, run *fleet.Run, limit float64, by string) err
 	if run.Status.Started == 0 || !c.fleet.Settled() {
 		return connect.Errorf(connect.CodeUnavailable, "the nodes of job %d have yet to be heard from, so it was given no more time", j.ID)
 	}
-	o, more := c.occupancy.runs[run.ID], core.DurationOf(limit)-j.limit()
-	if why := c.whyNotLonger(o, more); why != "" {
+	if why := c.whyNotLonger(c.occupancy.runs[run.ID], core.DurationOf(limit)-j.limit()); why != "" {
 		return jobspec.NotProlonged(j.ID, why)
 	}
+	c.setLongerLimit(j, run, limit, jobspec.LimitNote(limit, by))
+	return nil
+}
+
+func (c *Child) setLongerLimit(j *job, run *fleet.Run, limit float64, note string) {
+	o, more := c.occupancy.runs[run.ID], core.DurationOf(limit)-j.limit()
 	j.spec = proto.CloneOf(j.spec)
 	j.row.Spec, j.spec.Limit, j.row.Until = j.spec, limit, j.row.Until+int64(more)
-	c.note(j, jobspec.LimitNote(limit, by))
+	c.note(j, note)
 	c.saveJob(j)
 	c.occupancy.shift(o, more)
 	c.book.prolongRun(o, j.limit())
-	return nil
 }
 
 // whyNotLonger returns what keeps a run from having its nodes for more time, or "".

@@ -136,6 +136,9 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 	for _, id := range found {
 		c.settleFind(id, false)
 	}
+	if greets {
+		c.adoptLimits(agent, m.Shares)
+	}
 	if greets && c.state.Jobs >= core.RestoredNumbers {
 		c.fleet.KillUnwanted(agent, c.unwanted)
 	}

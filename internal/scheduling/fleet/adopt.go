@@ -73,8 +73,9 @@ func (s *foundShare) lateBy() time.Duration {
 	return 0
 }
 
-// Adopt enters in the ledger a find of which MayAdopt is true. Follow is given its run before the listener hears of that.
-func (f *Fleet) Adopt(find *Find, task *wire.Task, follow func(*Run)) {
+// Adopt enters in the ledger a find of which MayAdopt is true, for a job that asked for so many nodes.
+// Follow is given its run before the listener hears of that.
+func (f *Fleet) Adopt(find *Find, task *wire.Task, asked int32, follow func(*Run)) {
 	start, _ := f.Span(find)
 	found := find.inOrder()
 	for _, each := range found {
@@ -103,6 +104,7 @@ func (f *Fleet) Adopt(find *Find, task *wire.Task, follow func(*Run)) {
 		skipSignals(r.row, r.Status, f.env.Now())
 		f.adoptRestart(r)
 	}
+	f.adoptVacancies(r, asked-find.nodes)
 	for _, s := range r.shares {
 		f.saveShare(s)
 	}

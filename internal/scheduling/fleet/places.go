@@ -79,6 +79,8 @@ func (f *Fleet) awaits(r *Run) string {
 		lost = append(lost, v.Node)
 	}
 	switch {
+	case slices.Contains(lost, unknownNode):
+		return "the replacement of " + f.lostName(unknownNode)
 	case lost != nil:
 		return "the replacement of " + f.shortList(f.inOrder(lost))
 	case r.row.RestartBy != 0:

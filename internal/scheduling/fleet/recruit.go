@@ -129,7 +129,7 @@ func (f *Fleet) noteJoined(s *share) {
 		if i := slices.IndexFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v.Node == *lost }); i >= 0 {
 			r.row.Vacancies = slices.Delete(r.row.Vacancies, i, i+1)
 		}
-		f.tellOf(r, now, "replaced "+f.cluster.Nodes[*lost].Name+" with "+f.hostList(s.row.Nodes))
+		f.tellOf(r, now, "replaced "+f.lostName(*lost)+" with "+f.hostList(s.row.Nodes))
 	}
 	if s.row.Lead && !s.hasLeft() {
 		r.row.RestartBy = 0
@@ -337,7 +337,7 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 		order.Fence = order.Window.GetCloses() - int64(core.StartDeadline) + r.row.Fence
 	}
 	if recruit.Replaces != nil {
-		order.Replaces = f.cluster.Nodes[*recruit.Replaces].Name
+		order.Replaces = f.lostName(*recruit.Replaces)
 	}
 }
 

@@ -3,6 +3,7 @@ package fleet
 import (
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,4 +52,61 @@ func (f *Fleet) refuseRestart(r *Run) {
 // HasStrays reports whether KillStrays would find any of a job's.
 func (f *Fleet) HasStrays(job uint64) bool {
 	return slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.forgotten(func(other uint64) bool { return other == job })) > 0 })
+}
+
+// Outgrown returns the run of a share whose agent enforces a longer limit than the ledger has, and that limit. Otherwise it returns nil.
+func (f *Fleet) Outgrown(agent int, state *wire.ShareState) (*Run, time.Duration) {
+	if state.Limit == 0 || state.Phase == wire.ShareState_PHASE_ENDED {
+		return nil, 0
+	}
+	s := f.shareOn(&f.agents[agent-1], state.Share)
+	if s == nil || s.run.decided() {
+		return nil, 0
+	}
+	more := time.Duration(state.Limit - s.limitDue())
+	if more <= 0 || s.row.Recruit != nil && more <= core.StartDeadline { // Leaders may differ a little on when the run began.
+		return nil, 0
+	}
+	return s.run, time.Duration(s.run.row.Task.Limit) + more
+}
+
+// GiveWay frees the nodes of a find that other runs only keep. The lost scheduler had, or it would not have started that there.
+func (f *Fleet) GiveWay(find *Find) {
+	for _, found := range find.inOrder() {
+		for _, n := range found.state.Nodes {
+			if s := f.pool.nodes[n].share; s != nil && s.row.Kept && !s.run.releasing {
+				r := s.run
+				f.retire(s)
+				r.kept = slices.DeleteFunc(r.kept, func(other *share) bool { return other == s })
+				f.notify(r)
+				f.progress(r)
+			}
+		}
+	}
+	f.finish()
+}
+
+// unknownNode stands in the vacancy of a node that an adopted run had lost.
+const unknownNode = -1
+
+func (f *Fleet) lostName(node int32) string {
+	if node == unknownNode {
+		return "a lost node"
+	}
+	return f.cluster.Nodes[node].Name
+}
+
+// adoptVacancies has an adopted run that replaces its lost nodes wait for so many.
+func (f *Fleet) adoptVacancies(r *Run, missing int32) {
+	if !r.replaces() || missing == 0 {
+		return
+	}
+	now := f.env.Now()
+	changes := f.tellOf(r, now, "was found short of nodes after a restore")
+	changes.Loss = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: "it had lost a node before a restore"}
+	changes.FeltUntil = int64(core.Never)
+	for range missing {
+		r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: unknownNode, Due: int64(now.Add(mendPatience))})
+	}
+	f.announceSoon(r)
 }

@@ -113,8 +113,12 @@ func (l *Lobby) FoundStarted(id uint64, attempt uint32) {
 func (l *Lobby) Overtaken(id uint64, attempt uint32) *rows.Ticket {
 	job, _ := l.host.Live(id)
 	t := revised(job.Ticket)
-	if a := l.arrays[t.Array]; a != nil && !seated(t) {
-		a.inside++
+	l.noteMet(t.After)
+	if a := l.arrays[t.Array]; a != nil {
+		if !seated(t) {
+			a.inside++
+		}
+		l.openArray(a)
 	}
 	t.Hold, t.After, t.Outside = 0, nil, 0
 	if t.Restored != 0 {

@@ -196,6 +196,7 @@ type Lobby struct {
 	lines   map[*core.Call]*line
 	turns   turns
 	recheck recheck
+	bygones bygones
 }
 
 // New returns the lobby of a group's scheduler, which must run the timers.
