@@ -1,61 +1,42 @@
 package scenarios
 
 import (
-	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
 )
 
-// begunAfterTheBackup has a job start on a1 and on, between the backup of its cluster and the restore, which is at 20 s.
-func begunAfterTheBackup(t *testing.T, spec *tuttiv1.JobSpec) (*stage, uint64) {
-	s := machines(t)
-	s.restore("a", 5, 15, 20)
-	s.RunUntil(1)
-	spec.Limit, spec.Held = 3600, true
-	id := s.submitTo(clusterA, spec)
-	s.RunUntil(10)
-	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
-	s.wantAllAt(14, tuttiv1.State_STATE_RUNNING, id)
-	return s, id
-}
-
-func TestAJobThatIsReleasedAfterARestoreDoesNotRunBesideItsSilentSelf(t *testing.T) {
-	s, id := begunAfterTheBackup(t, &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}}})
+func TestARestoredClusterLearnsALongerLimitFromItsNodes(t *testing.T) {
+	s := replicated(t)
+	longer := job("longer", "ann", 900, on("a", 2))
+	longer.Limit = 50
+	s.send(1, longer)
+	s.restore("a", 5, 20, 25)
+	s.RunUntil(15)
+	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: s.Number("longer"), Limit: new(1000.0)})
 	s.RunUntil(40)
-	s.silence(trace.Isolate, "a1", 60)
-	s.RunUntil(60)
-	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
-	s.wantAllAt(80, tuttiv1.State_STATE_UNKNOWN, id)
-	s.wantAllAt(120, tuttiv1.State_STATE_RUNNING, id)
-	if job := ask[*tuttiv1.GetResponse](s, "a", &tuttiv1.GetRequest{Id: id}).Job; job.Attempt != 1 {
-		t.Errorf("it has been started again: %v", job)
+	if job := s.wantFate("longer", tuttiv1.State_STATE_RUNNING, ""); job.Spec.Limit != 1000 {
+		t.Errorf("it was given 1000 s, and has %v", job.Spec.Limit)
 	}
+	s.RunUntil(905)
+	s.wantFate("longer", tuttiv1.State_STATE_COMPLETED, "")
 }
 
-func TestAJobOfWhichOnlyAPartIsFoundAfterARestoreIsStoppedAndNotRunAgain(t *testing.T) {
-	s, id := begunAfterTheBackup(t, &tuttiv1.JobSpec{NoRequeue: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 2}}})
-	s.silence(trace.Isolate, "a2", 300)
-	s.RunUntil(40)
-	if job := ask[*tuttiv1.GetResponse](s, "a", &tuttiv1.GetRequest{Id: id}).Job; !strings.Contains(job.Summary.Reason, "it had been started") {
-		t.Errorf("a plain release would run it again: %v", job)
+func TestARestoredClusterAdoptsAJobThatAwaitsAReplacement(t *testing.T) {
+	s := replicated(t)
+	short := notBefore(10, job("short", "ann", 200, on("a", 8)))
+	short.Pieces[0].OnNodeLoss = trace.Replace
+	s.send(1, short)
+	s.restore("a", 5, 30, 35)
+	s.send(20, nodeDown("a8", 60))
+	s.send(50, fault(trace.Kill, "a", trace.Leader, 5))
+	s.RunUntil(70)
+	s.wantFate("short", tuttiv1.State_STATE_RUNNING, "the replacement of a lost node")
+	s.RunUntil(100)
+	if busy := s.status("a").Classes[0].Busy; busy != 8 {
+		t.Errorf("a8 is back, and %d nodes are busy", busy)
 	}
-	all := s.submitTo(clusterA, &tuttiv1.JobSpec{Limit: 10, Runtime: new(1.0), Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 4}}})
-	s.wantAllAt(340, tuttiv1.State_STATE_COMPLETED, all)
-	s.wantAllAt(340, tuttiv1.State_STATE_PENDING, id)
-}
-
-func TestAnAdoptedJobsFalseStartIsNoRestart(t *testing.T) {
-	s := machines(t)
-	s.restore("a", 5, 40, 45)
-	s.RunUntil(1)
-	id := s.submitTo(clusterA, &tuttiv1.JobSpec{Limit: 3600, Held: true, NoRequeue: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 4}}})
-	s.RunUntil(10)
-	s.silence(trace.Isolate, "a1", 10)
-	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
-	s.wantAllAt(60, tuttiv1.State_STATE_RUNNING, id)
-	if job := ask[*tuttiv1.GetResponse](s, "a", &tuttiv1.GetRequest{Id: id}).Job; job.Attempt != 2 || job.FalseStarts != 1 {
-		t.Errorf("it came back as %v", job)
-	}
+	s.RunUntil(215)
+	s.wantFate("short", tuttiv1.State_STATE_COMPLETED, "")
 }

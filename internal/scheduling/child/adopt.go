@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -97,7 +98,9 @@ func (c *Child) settleFind(id uint64, allHeard bool) {
 		c.fleet.GiveWay(find)
 	}
 	overdue := c.env.Now().Sub(find.Since) >= c.site.Policy.NodeTimeout
-	goesOnShort := jobspec.Outlives(j.spec.Pieces[0].OnNodeLoss) && (allHeard || overdue)
+	// A recruit must not start beside a share that has not been heard of.
+	onLoss := j.spec.Pieces[0].OnNodeLoss
+	goesOnShort := allHeard && jobspec.Outlives(onLoss) || overdue && onLoss == tuttiv1.NodeLoss_NODE_LOSS_CONTINUE
 	whole := find.Nodes() == j.Asked() || find.Nodes() < j.Asked() && goesOnShort
 	switch {
 	case whole && !find.Spoilt() && (allHeard || !find.Frozen()) && c.fleet.MayAdopt(find, c.lobby.Scripted(j.forLobby())):
