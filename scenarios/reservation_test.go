@@ -47,7 +47,15 @@ func TestPreemptibleJobsHaveAReservationUntilItsOwnComeAndThoseMayTryAgain(t *te
 	s.RunUntil(80)
 	s.send(80, nodeDown("b[1-4]", 200))
 	r := s.finish(360)
-	r.wantStart("filler3", 2, 3)
+	lent := 0
+	for _, run := range r.Runs {
+		if strings.HasPrefix(run.ID, "filler") && 2 <= run.Start && run.Start <= 3 {
+			lent++
+		}
+	}
+	if lent != 3 { // Whichever arrives last would delay the job that is too long.
+		t.Errorf("%d fillers started at once, want 3", lent)
+	}
 	r.wantStart("too long", 330, 345)
 	r.wantCompleted("scan")
 	if runs := r.runs("scan"); len(runs) != 4 || runs[0].Start > 74 || runs[3].Start > 90 {
