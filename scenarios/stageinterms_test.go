@@ -1,11 +1,13 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
 
 	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func TestAStageInCountsAgainstTheUrgentRight(t *testing.T) {
@@ -20,4 +22,27 @@ func TestAWorkflowWithNoTimeForItsStageInIsRefused(t *testing.T) {
 	s.wantRefused(due(40, 10, job("w", "ann", 1, staging(on("a", 1), minute), on("b", 1))), connect.CodeFailedPrecondition, "prepare_limit")
 	s.send(2, due(40, 10, job("brief", "ann", 1, staging(on("a", 1), 10), on("b", 1))))
 	s.finish(minute).wantCompleted("brief")
+}
+
+func TestAnUrgentJobPreemptsAStageIn(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	s.send(0, preemptible("p", 30, staging(on("a", 8), hour)))
+	s.send(100, hurried("u", on("a", 8)))
+	r := s.finish(4 * hour)
+	r.wantStart("u", 100, 110)
+	r.wantCompleted("p", "u")
+}
+
+func TestANewLeaderChargesWhatTheLastHadNotOfAStageIn(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"workflow": {staging(on("a", 4), 400), on("b", 2)}, "ordinary": {staging(on("a", 4), 400)}} {
+		for _, at := range []float64{50, 110} {
+			t.Run(fmt.Sprint(name, at), func(t *testing.T) {
+				s := onShift(t, sim.Options{Full: true})
+				s.send(1, job("w", "ann", 1, pieces...))
+				s.send(at, fault(trace.Kill, "a", trace.Leader, 5))
+				s.RunUntil(500)
+				s.wantCharge("w", 4*201, 20)
+			})
+		}
+	}
 }

@@ -31,7 +31,43 @@ func (c evictor) Victims(now int64) (victims []planner.Victim) {
 			victims = append(victims, v)
 		}
 	}
+	for _, p := range c.preparer.inOrder() {
+		if gone := core.Time(now).Add(core.KillGrace + tail); p.isVictim() && gone < p.until {
+			span := planner.Span{Job: p.run.Job, From: int64(gone), Until: int64(p.until), Take: slices.Clone(p.census.Own)}
+			victims = append(victims, planner.Victim{Spans: []planner.Span{span}, Loss: float64(p.want) * p.staged(core.Time(now)).Seconds()})
+		}
+	}
 	return victims
+}
+
+// isVictim marks the stage-in of an ordinary job that is preemptible. A workflow's belongs to a promise, which stands.
+func (p *preparation) isVictim() bool { return p.preemptible && p.census.Staging > 0 }
+
+// staged returns for how long a stage-in has run.
+func (p *preparation) staged(now core.Time) time.Duration {
+	return max(time.Second, core.DurationOf(p.piece.PrepareLimit)-p.stageLeft+now.Sub(p.chargedUntil))
+}
+
+// preemptStageIn queues a job again if it is such a victim, and returns how many nodes it had.
+func (c evictor) preemptStageIn(id, urgent uint64, payer *wire.Payer) int32 {
+	j := c.jobs.get(id)
+	if j == nil || j.row.Preparation == nil {
+		return 0
+	}
+	p, now := c.preparer.open[j.row.Preparation.Berth], c.env.Now()
+	if p == nil || !p.isVictim() {
+		return 0
+	}
+	lost := &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_PREEMPTED, Started: int64(now.Add(-p.staged(now))), Stopped: int64(now)}
+	c.book.countEmptied(p.want, float64(p.want)*c.cluster.Portion(p.piece)*p.staged(now).Seconds(), payer)
+	// The queue must not change under the planner, so its next review does that.
+	p.preemptible, p.reviewed = false, func() {
+		c.lobby.Forfeit(id, j.spec, lost)
+		c.queueAgain(c.jobs.get(id), fmt.Sprintf("its prepare command was preempted (for job %d)", urgent))
+	}
+	c.after(&p.telling, 0, p.reviewed)
+	c.planner.VictimsChanged()
+	return p.want
 }
 
 // forfeit returns the seconds for which each of a run's nodes will have worked in vain, if it is told now.
@@ -44,10 +80,14 @@ func (b *book) chargeForEmptying(o *occupant, payer *wire.Payer) bool {
 	if o == nil || o.run.Status.GetStarted() == 0 || o.run.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		return false
 	}
-	b.occupancy.spend(b.planner.Tree.Member(payer.Account, payer.User), o.machines()*o.forfeit(b.env.Now()))
-	b.state.Emptied += int64(o.nodes)
-	b.env.Put(CounterKey, b.state)
+	b.countEmptied(o.nodes, o.machines()*o.forfeit(b.env.Now()), payer)
 	return true
+}
+
+func (b *book) countEmptied(nodes int32, nodeSeconds float64, payer *wire.Payer) {
+	b.occupancy.spend(b.planner.Tree.Member(payer.Account, payer.User), nodeSeconds)
+	b.state.Emptied += int64(nodes)
+	b.env.Put(CounterKey, b.state)
 }
 
 // Clear stops the victims' runs on this cluster. The parent stops a workflow's other parts, and names the payer to their clusters.
@@ -55,6 +95,7 @@ func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victi
 	h, part := c.book.of(room), room.Row.Part
 	payer := &wire.Payer{Account: part.Account, User: part.User}
 	for _, v := range victims {
+		h.Row.Emptied += c.preemptStageIn(v.Job(), part.Job, payer)
 		for _, o := range slices.Clone(c.occupancy.preemptible[v.Job()]) {
 			if !c.book.chargeForEmptying(o, payer) {
 				continue

@@ -86,6 +86,9 @@ func (b *book) prepare(h *hold, takes [][]int32, m planner.Margins) {
 // followBerths opens one for each piece. Under a new leader there are no takes.
 func (b *book) followBerths(h *hold, takes [][]int32) {
 	part := h.Row.Part
+	if takes != nil {
+		h.Row.StageInsCharged = nil
+	}
 	for i, task := range h.Row.Tasks {
 		p := &preparation{id: h.Row.Berth + uint64(i)<<32, run: h.runID(task), piece: part.Pieces[i], owner: b.planner.Tree.Member(part.Account, part.User)}
 		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), h.untilOf(i), func() { b.reviewHold(h) }
@@ -95,9 +98,16 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 				p.spares = planner.SparesFor(p.want)
 			}
 		}
+		if i < len(h.Row.StageInsCharged) {
+			p.chargedBefore = core.Time(h.Row.StageInsCharged[i])
+		}
 		p.charged = func(more float64) {
-			stageIn := h.stageInOf(task.Piece)
-			stageIn.NodeSeconds = new(stageIn.GetNodeSeconds() + more)
+			if more > 0 {
+				stageIn := h.stageInOf(task.Piece)
+				stageIn.NodeSeconds = new(stageIn.GetNodeSeconds() + more)
+			}
+			h.Row.StageInsCharged = append(h.Row.StageInsCharged, make([]int64, max(0, i+1-len(h.Row.StageInsCharged)))...)
+			h.Row.StageInsCharged[i] = int64(b.env.Now())
 			b.save(h)
 		}
 		var take []int32

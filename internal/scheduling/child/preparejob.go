@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -38,10 +39,12 @@ func (c *Child) followPreparation(j *job, take []int32) {
 	p := &preparation{
 		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Asked(), owner: j.Owner,
 		start: until - core.Time(c.lengthOfRun(j)), until: until, borrows: j.Borrows,
+		chargedBefore: core.Time(j.row.Preparation.Charged), preemptible: lobby.Preemptible(j.spec, j.row.Ticket) && j.spec.Pieces[0].PrepareLimit > 0,
 	}
 	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
 	p.charged = func(more float64) {
 		if j.row.NodeSeconds += more; j.row.Preparation != nil {
+			j.row.Preparation.Charged = int64(c.env.Now())
 			c.saveJob(j)
 		}
 	}

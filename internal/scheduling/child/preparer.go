@@ -52,8 +52,13 @@ type preparation struct {
 	// Its stage-in has been charged until chargedUntil, and stageLeft of its limit has not.
 	chargedUntil core.Time
 	stageLeft    time.Duration
+	// chargedBefore is until when an earlier leader charged it, or zero. Charging is set once this one has seen it run.
+	chargedBefore core.Time
+	charging      bool
 	// inherited is set if an earlier leader began it. What that one charged is not known, so only the command's own time is.
 	inherited bool
+	// preemptible is set for an ordinary job that is, until it has been chosen as a victim.
+	preemptible bool
 	// reviewed is told of each new census.
 	reviewed func()
 	// charged is told of the node-seconds of its stage-in, a few at a time.
@@ -113,6 +118,9 @@ func (r *preparer) end(p *preparation) {
 	r.timers.Stop(&p.timer)
 	r.timers.Stop(&p.telling)
 	r.occupancy.setAside(&p.spans, nil, p.borrows)
+	if p.preemptible {
+		r.planner.VictimsChanged()
+	}
 	r.times.revise(false)
 }
 
@@ -187,14 +195,30 @@ func (r *preparer) patience(piece *tuttiv1.Piece) time.Duration {
 	return max(r.longestProlog(piece), time.Second)
 }
 
-// chargeEvery bounds how much of a stage-in goes uncharged if the leader dies.
+// chargeEvery bounds how much of a stage-in a leader that dies has left for the next to charge.
 const chargeEvery = time.Minute
+
+// beginCharge has the beginning of a stage-in saved, or makes up for what an earlier leader had yet to charge.
+func (r *preparer) beginCharge(p *preparation) {
+	if p.charging || p.want == 0 || p.census.Staging < p.want {
+		return
+	}
+	if p.charging = true; p.chargedBefore == 0 {
+		p.charged(0)
+		return
+	}
+	p.chargedUntil = p.chargedUntil.Add(-min(r.env.Now().Sub(p.chargedBefore), chargeEvery))
+	r.charge(p)
+}
 
 // charge counts a stage-in against its owner, from when it begins until the start, and for at most its limit.
 func (r *preparer) charge(p *preparation) {
 	now := r.env.Now()
 	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
 		p.stageLeft -= took
+		if p.chargedBefore != 0 {
+			p.chargedBefore = p.chargedBefore.Add(took)
+		}
 		used := float64(p.census.Staging) * r.cluster.Portion(p.piece) * took.Seconds()
 		p.charged(used)
 		r.occupancy.spend(p.owner, used)
@@ -219,6 +243,10 @@ func (r *preparer) count(p *preparation) {
 	}
 	r.charge(p)
 	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
+	if p.preemptible {
+		r.planner.VictimsChanged()
+	}
+	r.beginCharge(p)
 	if had == 0 || !r.fleet.Settled() {
 		for class, n := range r.lots.ByClass(p.census.Own) {
 			p.home[class] = p.home[class] || n > 0
