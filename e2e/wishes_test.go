@@ -112,3 +112,11 @@ func TestATasksRequestIsConfirmedOnlyOnceItHasLeftANodeThatTheJobCouldOutlive(t 
 	}
 	check(t, resume())
 }
+
+func TestAStageInsRequestIsRefused(t *testing.T) {
+	s := newSite(t)
+	s.finish(s.submit(withStageIn(s.spec(1, time.Minute, "true"), "$TUTTI requeue > said 2>&1; true")).Id, tuttiv1.State_STATE_COMPLETED)
+	if said := s.read("said"); !strings.Contains(said, "cannot requeue") {
+		t.Errorf("it was told %q", said)
+	}
+}

@@ -46,3 +46,34 @@ func TestANewLeaderChargesWhatTheLastHadNotOfAStageIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWhoseStageInWouldOutlastItsReservationIsRefused(t *testing.T) {
+	s := bookingStage(t, sim.Options{})
+	s.send(1, reservation("night", 100, 100, on("a", 2)))
+	s.RunUntil(150)
+	s.wantRefused(tenant("j", 5, staging(on("a", 1), minute)), connect.CodeFailedPrecondition, "prepare_limit")
+}
+
+func slowEpilogs() *trace.Line {
+	line := prolog("a[1-8]", 0, 0)
+	line.Epilog = []float64{40, 40}
+	return line
+}
+
+func TestANewLeaderWaitsForTheEpilogOfAMachineThatItHasNotHeard(t *testing.T) {
+	s := machines(t)
+	line := slowEpilogs()
+	line.Prolog = "a[1-4]"
+	s.send(0, line)
+	next := job("next", "ann", 100, on("c", 1))
+	next.AfterOK = []string{"j"}
+	s.send(3, job("j", "ann", 10, on("a", 1)))
+	s.send(4, next)
+	s.RunUntil(10)
+	node := s.nodeOf("j", 0)
+	s.RunUntil(20)
+	s.silence(trace.Isolate, node, 20)
+	s.send(21, fault(trace.Kill, "a", trace.Leader, 5))
+	s.wantAt(50, "next", pending)
+	s.wantAt(65, "next", running)
+}

@@ -10,7 +10,7 @@
 
 **What failed.** At first nothing looked again when a machine fell silent. A job with a stage-in that lost a node then waited for its epilog without end.
 
-**What stays.** A new leader does not know of an epilog on a silent machine, and the parent waits only 85 s for a cluster that is out of reach.
+**What stays.** The parent waits only 85 s for a cluster that is out of reach.
 
 **A machine that returns.** To wait for a lost machine's epilog would keep every job that loses a node from running again. So the epilog waits instead. An agent runs none by itself after a share that was lost or is long over,
 and the fleet does not dismiss the node while a later attempt runs or stages in. The node counts as down meanwhile, which may be for the job's whole limit.

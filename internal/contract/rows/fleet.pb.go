@@ -1494,7 +1494,10 @@ type FleetRecruit struct {
 	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Lag   int64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
 	// Signals counts those that were sent before that, and so are not for it.
-	Signals       uint32 `protobuf:"varint,4,opt,name=signals,proto3" json:"signals,omitempty"`
+	Signals uint32 `protobuf:"varint,4,opt,name=signals,proto3" json:"signals,omitempty"`
+	// Frozen is for how long its run had been by then, and regained how much of that was added to the limit.
+	Frozen        int64 `protobuf:"varint,1100,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Regained      int64 `protobuf:"varint,1101,opt,name=regained,proto3" json:"regained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,13 +1560,29 @@ func (x *FleetRecruit) GetSignals() uint32 {
 	return 0
 }
 
+func (x *FleetRecruit) GetFrozen() int64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
+}
+
+func (x *FleetRecruit) GetRegained() int64 {
+	if x != nil {
+		return x.Regained
+	}
+	return 0
+}
+
 // FleetStaging is saved before any node of a berth, or a recruit, is told to stage in.
 type FleetStaging struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Berth uint64                 `protobuf:"fixed64,1,opt,name=berth,proto3" json:"berth,omitempty"`
 	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	// Nodes has the last to be given each number. Only those may be running the command.
-	Nodes         []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Tidying is only in a row with no berth. It has the nodes that may be running the job's epilog.
+	Tidying       []int32 `protobuf:"varint,1100,rep,packed,name=tidying,proto3" json:"tidying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1634,13 @@ func (x *FleetStaging) GetJob() uint64 {
 func (x *FleetStaging) GetNodes() []int32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *FleetStaging) GetTidying() []int32 {
+	if x != nil {
+		return x.Tidying
 	}
 	return nil
 }
@@ -1763,17 +1789,20 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06script\x18\a \x01(\x05R\x06script\"4\n" +
 	"\fFleetVacancy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x10\n" +
-	"\x03due\x18\x02 \x01(\x03R\x03due\"~\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\"\xb4\x01\n" +
 	"\fFleetRecruit\x12\x1f\n" +
 	"\breplaces\x18\x01 \x01(\x05H\x00R\breplaces\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12\x18\n" +
-	"\asignals\x18\x04 \x01(\rR\asignalsB\v\n" +
-	"\t_replaces\"L\n" +
+	"\asignals\x18\x04 \x01(\rR\asignals\x12\x17\n" +
+	"\x06frozen\x18\xcc\b \x01(\x03R\x06frozen\x12\x1b\n" +
+	"\bregained\x18\xcd\b \x01(\x03R\bregainedB\v\n" +
+	"\t_replaces\"g\n" +
 	"\fFleetStaging\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\x05R\x05nodes*Z\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x19\n" +
+	"\atidying\x18\xcc\b \x03(\x05R\atidying*Z\n" +
 	"\n" +
 	"FleetLeave\x12\x1b\n" +
 	"\x17FLEET_LEAVE_UNSPECIFIED\x10\x00\x12\x14\n" +

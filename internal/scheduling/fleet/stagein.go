@@ -48,6 +48,10 @@ func (f *Fleet) saveStageIn(st *stageIn) {
 }
 
 func (f *Fleet) loadStaging(row *rows.FleetStaging) error {
+	if row.Tidying != nil {
+		f.loadEpilogs(row)
+		return nil
+	}
 	st := f.openStageIn(row.Job, row.Berth)
 	st.row = row
 	for _, n := range row.Nodes {

@@ -54,6 +54,8 @@ type readiness struct {
 	stageIns []*stageIn
 	after    uint64
 	debt     *debt
+	// mayTidyFor has the jobs whose epilogs an earlier leader knew to be due on it, until this one hears of it.
+	mayTidyFor []uint64
 	// lastRun is the one that it has left, until it is dismissed.
 	lastRun *Run
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
@@ -19,6 +20,8 @@ type trace struct {
 	job      uint64
 	stageIns []*stageIn
 	epilogs  map[int32]bool
+	// saved has the nodes of those epilogs that a new leader would know of.
+	saved map[int32]bool
 	// held has the berths that wait to stage in.
 	held  []*Berth
 	timer timers.Timer
@@ -27,7 +30,7 @@ type trace struct {
 
 func (f *Fleet) traceOf(job uint64) *trace {
 	if f.traces[job] == nil {
-		f.traces[job] = &trace{job: job, epilogs: map[int32]bool{}}
+		f.traces[job] = &trace{job: job, epilogs: map[int32]bool{}, saved: map[int32]bool{}}
 	}
 	return f.traces[job]
 }
@@ -95,11 +98,13 @@ func (f *Fleet) stopStaging(st *stageIn, n int32) {
 // setAfter notes the job for which a node has yet to end an epilog, or zero.
 func (f *Fleet) setAfter(n int32, job uint64) {
 	node := &f.pool.nodes[n]
-	if t := f.traces[node.after]; t != nil {
-		delete(t.epilogs, n)
-		f.reviewTraceSoon(t)
+	for _, before := range append(node.mayTidyFor, node.after) {
+		if t := f.traces[before]; t != nil {
+			delete(t.epilogs, n)
+			f.reviewTraceSoon(t)
+		}
 	}
-	if node.after = job; job != 0 {
+	if node.after, node.mayTidyFor = job, nil; job != 0 {
 		f.traceOf(job).epilogs[n] = true
 		f.reviewTraceSoon(f.traces[job])
 	}
@@ -157,6 +162,7 @@ func (f *Fleet) reviewTrace(t *trace) {
 		}
 		return over
 	})
+	f.saveEpilogs(t)
 	f.timers.Stop(&t.timer)
 	if next != core.Never {
 		f.timers.Set(&t.timer, next.Add(t.rest()), func() { f.reviewTrace(t) })
@@ -175,6 +181,30 @@ func (f *Fleet) reviewTrace(t *trace) {
 	}
 }
 
+// saveEpilogs writes only when another has come due, or the last has ended.
+func (f *Fleet) saveEpilogs(t *trace) {
+	key, had := core.NumberKey(stagingTable, t.job, 0), len(t.saved)
+	for n := range t.epilogs { //nolint:gocritic // it fills a map
+		if step := f.pool.nodes[n].step; step == used || step == tidying {
+			t.saved[n] = true
+		}
+	}
+	if len(t.saved) > had {
+		f.env.Put(key, &rows.FleetStaging{Job: t.job, Tidying: slices.Sorted(maps.Keys(t.saved))})
+	} else if had > 0 && len(t.epilogs) == 0 {
+		clear(t.saved)
+		f.env.Delete(key)
+	}
+}
+
+func (f *Fleet) loadEpilogs(row *rows.FleetStaging) {
+	t := f.traceOf(row.Job)
+	for _, n := range row.Tidying {
+		t.saved[n], t.epilogs[n] = true, true
+		f.pool.nodes[n].mayTidyFor = append(f.pool.nodes[n].mayTidyFor, row.Job)
+	}
+}
+
 // stageInStopped returns when one has surely ended, or is frozen.
 func (f *Fleet) stageInStopped(g grant) core.Time {
 	switch {
@@ -189,6 +219,8 @@ func (f *Fleet) stageInStopped(g grant) core.Time {
 // epilogAwaited returns until when a node's is, as things stand.
 func (f *Fleet) epilogAwaited(n int32) core.Time {
 	switch node, p := &f.pool.nodes[n], &f.agents[f.agentOf(n)-1]; {
+	case node.mayTidyFor != nil:
+		return f.ledSince.Add(f.cluster.Epilog.Limit + epilogSilence)
 	case node.step == tidying && (p.state == present || node.since < p.silentSince):
 		return node.since.Add(f.cluster.Epilog.Limit + epilogSilence)
 	case p.state != present:

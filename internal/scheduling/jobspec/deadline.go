@@ -65,8 +65,8 @@ func Hopeless(spec *tuttiv1.JobSpec, now core.Time) error {
 		units.FormatDuration(limit), units.FormatDuration((late + time.Second - 1).Truncate(time.Second)))
 }
 
-// NoTimeToStageIn refuses a checked workflow whose first promise, which allows for all of its prepare_limit, would be too late for its deadline.
-func NoTimeToStageIn(spec *tuttiv1.JobSpec, now core.Time) error {
+// StageInLead returns the least that a checked workflow's first promise allows for its stage-ins.
+func StageInLead(spec *tuttiv1.JobSpec) time.Duration {
 	var lead float64
 	for i := range spec.Pieces {
 		shortest := math.Inf(1)
@@ -75,9 +75,15 @@ func NoTimeToStageIn(spec *tuttiv1.JobSpec, now core.Time) error {
 		}
 		lead = max(lead, shortest)
 	}
-	if lead == 0 || now.Add(core.DurationOf(lead)) <= LastStart(spec) {
+	return core.DurationOf(lead)
+}
+
+// NoTimeToStageIn refuses one for whose deadline that promise would be too late.
+func NoTimeToStageIn(spec *tuttiv1.JobSpec, now core.Time) error {
+	lead := StageInLead(spec)
+	if lead == 0 || now.Add(lead) <= LastStart(spec) {
 		return nil
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition, "its prepare_limit of %s and its limit of %s would take it past its deadline: shorten one of them; nothing was submitted",
-		units.FormatDuration(core.DurationOf(lead)), units.FormatDuration(ShortestLimit(spec)))
+		units.FormatDuration(lead), units.FormatDuration(ShortestLimit(spec)))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -59,6 +60,13 @@ func (g *registry) mayBeTenant(spec *tuttiv1.JobSpec) error {
 		}
 	}
 	_, err := g.tenancyOf(spec)
+	if lead := jobspec.StageInLead(spec); err == nil && lead > 0 {
+		staged := proto.CloneOf(spec)
+		staged.Begin = max(spec.Begin, g.env.Now().Add(lead).Seconds())
+		if _, err = g.tenancyOf(staged); err != nil {
+			return connect.Errorf(connect.CodeFailedPrecondition, "no slot of the reservation %q is left for it after its prepare_limit of %s: shorten that", spec.Reservation, units.FormatDuration(lead))
+		}
+	}
 	return err
 }
 

@@ -57,3 +57,15 @@ func TestTheWarningComesBeforeTheLimitWithoutAnAgent(t *testing.T) {
 		})
 	}
 }
+
+func TestAScriptThatItsOwnerHasStoppedHasItsGrace(t *testing.T) {
+	r := newRig(t, "trap 'echo > saved; exit' TERM; echo $$ >pids; while :; do sleep 0.02; done")
+	r.scripts.Start(r.order)
+	script := r.pids(1)[0]
+	r.scripts.Signal(&wire.SignalShare{Share: r.order.Share, Signals: jobspec.WithSignal(nil, toScript(syscall.SIGSTOP))})
+	r.eventually("it has stopped", func() bool { return stateOf(script) == "T" })
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	if r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED); r.file("saved") == "" {
+		t.Error("its trap never ran")
+	}
+}

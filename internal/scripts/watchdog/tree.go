@@ -65,9 +65,12 @@ func (s stat) signal(sig syscall.Signal) {
 
 // signal signals each process once, parents first, but for those that run a spared command. One
 // that is being made may be missed.
-func (*tree) signal(sig syscall.Signal, spared ...string) {
+func (t *tree) signal(sig syscall.Signal, spared ...string) {
 	inSight(descendants, func(p stat) {
 		if sig == syscall.SIGTERM {
+			if _, suspended := t.suspended.Load(p.identity()); suspended {
+				t.pass(p, syscall.SIGCONT) // It could not use its grace otherwise.
+			}
 			haltShell(p)
 		}
 		if !slices.ContainsFunc(spared, p.isNamed) {

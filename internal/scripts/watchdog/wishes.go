@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -51,6 +52,8 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 	switch {
 	case w.order.Task.NoRequeue:
 		return "this job has no_requeue, and runs at most once"
+	case jobenv.StagesIn(w.order):
+		return "a prepare command cannot requeue its job, which has not started"
 	case w.order.Task.Booked:
 		return "this job is a booking, which cannot be requeued: book again"
 	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
