@@ -109,7 +109,7 @@ func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(fun
 		return nil, err
 	}
 	var complaint strings.Builder
-	srun.Stderr = &complaint
+	srun.Stderr, srun.Env = &complaint, append(srun.Env, bridgeVariable(ticket))
 	input, err := srun.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -27,6 +28,8 @@ const (
 	stillTime = pilot.FirstVigil - lateBeat
 	stillGaps = 5
 	pulseGap  = stillTime / stillGaps
+	// The bridge is rung ringGaps before a verdict. Its answer excuses a pulse that is on show only so often, since it may be cut off from Slurm.
+	ringGaps, mostExcuses = 2, 2
 )
 
 // namePrefix matches the beginning of the names of all that one bridge makes.
@@ -126,8 +129,10 @@ func (v *vigil) mourn() {
 
 // awaitStillPulse reports whether the bridge's pulse stood still before the pilot was heard again. A bridge that is up
 // waits longer for a node that is only cut off. The pulse is compared only with itself, since the clocks may differ.
+// Slurm may hide it, and it may be late, so the bridge itself is asked too.
 func awaitStillPulse(silent context.Context, commands string) bool {
 	name := namePrefix.FindString(os.Getenv("SLURM_JOB_RESERVATION")) + "pulse"
+	answered, excuses := &atomic.Bool{}, 0
 	for last, looks := "", 0; silent.Err() == nil; time.Sleep(pulseGap) {
 		ctx, cancel := context.WithTimeout(silent, sweepTime)
 		pulse, err := command(ctx, commands, "squeue", "--noheader", "--all", "--user=root", "--name="+name, "--format=%k").Output()
@@ -136,7 +141,11 @@ func awaitStillPulse(silent context.Context, commands string) bool {
 		case err != nil:
 			looks = 0 // This node may be the one that is cut off, and no bridge can reach a controller that is away.
 		case string(pulse) != last:
-			last, looks = string(pulse), 1
+			last, looks, excuses = string(pulse), 1, 0
+		case looks == stillGaps+1-ringGaps:
+			answered = ringBridge()
+		case looks > stillGaps && answered.Load() && (last == "" || excuses < mostExcuses):
+			looks, excuses = 1, excuses+1
 		case looks > stillGaps:
 			return silent.Err() == nil
 		}
