@@ -811,7 +811,9 @@ type ParentDying struct {
 	State    tuttiv1.State `protobuf:"varint,40,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	ExitCode int32         `protobuf:"varint,41,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Forgetful are the children whose restore could hide a script of it. It is dying while one's ParentFence covers it.
-	Forgetful     []int32 `protobuf:"varint,701,rep,packed,name=forgetful,proto3" json:"forgetful,omitempty"`
+	Forgetful []int32 `protobuf:"varint,701,rep,packed,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// GoneBy is when its limit and its grace are surely over. It is zero unless it may be at a partner's.
+	GoneBy        int64 `protobuf:"varint,746,opt,name=gone_by,json=goneBy,proto3" json:"gone_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *ParentDying) GetForgetful() []int32 {
 		return x.Forgetful
 	}
 	return nil
+}
+
+func (x *ParentDying) GetGoneBy() int64 {
+	if x != nil {
+		return x.GoneBy
+	}
+	return 0
 }
 
 // ParentLoss is a requeued attempt. It is kept while word from nodes that were given up on may
@@ -1444,7 +1453,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\xc7\x02\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xe1\x02\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1456,7 +1465,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04name\x18\x90\x01 \x01(\tH\x00R\x04name\x88\x01\x01\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
 	"\texit_code\x18) \x01(\x05R\bexitCode\x12\x1d\n" +
-	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetfulB\a\n" +
+	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetful\x12\x18\n" +
+	"\agone_by\x18\xea\x05 \x01(\x03R\x06goneByB\a\n" +
 	"\x05_name\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +

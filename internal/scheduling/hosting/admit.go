@@ -150,6 +150,9 @@ func (g *guest) queue(part *wire.Part) *way {
 	if begin := g.row.Part.Begin; time.Duration(part.Begin-begin).Abs() <= core.MaxOffsetError {
 		part.Begin = begin // It was only converted afresh. To the child a part with another would be new, and lose its aim.
 	}
+	if deadline := g.row.Part.Deadline; time.Duration(part.Deadline-deadline).Abs() <= core.MaxOffsetError {
+		part.Deadline = deadline // As above.
+	}
 	if part.CandidateOf == 0 {
 		g.withdrawn, g.final, g.mentioned = false, false, true
 		if g.bound() == 0 && !proto.Equal(part, g.row.Part) {

@@ -15,7 +15,7 @@ import (
 const mostCandidates = jobspec.MaxCombinations
 
 // A guest is a partner's workflow on one cluster. It lasts from the first mention of it until its home has withdrawn it and
-// has had the child forget its attempts. One that has run keeps its id and its record until its workflow has finished.
+// has had the child forget its attempts. One that has run, or that its home sets aside, keeps its id, its place and its record until its workflow has finished.
 type guest struct {
 	*link
 	row *rows.Guest
@@ -29,6 +29,8 @@ type guest struct {
 	attempts map[uint32]*attempt
 	// withdrawn is set while the home wants nothing more of its own part, and final once it never will.
 	withdrawn, final bool
+	// queued is set if its own part had a place when it was withdrawn.
+	queued bool
 	// mentioned is set once the link's present opening has shown what the home wants of it.
 	mentioned bool
 	// excess is set if a lowered quota has no room for it.
@@ -115,7 +117,7 @@ func (g *guest) follow(report *wire.Report) {
 
 // leave takes the home's word that it wants no start for the guest's own part, for now or for good.
 func (g *guest) leave(final bool) {
-	g.withdrawn, g.final = true, g.final || final
+	g.queued, g.withdrawn, g.final = g.queued || !g.withdrawn, true, g.final || final
 	g.withdraw(g.row.Id)
 }
 
@@ -204,6 +206,9 @@ func (g *guest) active() bool {
 
 func (g *guest) hasRun() bool { return len(g.row.Charges) > 0 }
 
+// lasts reports whether it has anything to keep while it is withdrawn.
+func (g *guest) lasts() bool { return g.hasRun() || (g.queued || g.row.Idle) && !g.final }
+
 // finished reports whether nothing more of it will run. An attempt may yet await a silent machine's word, which would correct its charge.
 func (g *guest) finished() bool {
 	switch {
@@ -212,7 +217,7 @@ func (g *guest) finished() bool {
 	case g.row.Dismissed != "":
 		return g.withdrawn || g.row.Archived || g.presence != present // Its home may never be back.
 	}
-	return g.withdrawn && (g.final || !g.hasRun())
+	return g.withdrawn && (g.final || !g.lasts())
 }
 
 // closeIfOver ends a guest of which nothing is left. The parent answers any later word of its id, as of any that it does not know.

@@ -171,7 +171,7 @@ func (l *link) watched() {
 	l.spend(len(l.guests) / guestEffort)
 	for _, g := range sorted(l.guests) {
 		if !g.mentioned && len(g.attempts) == 0 {
-			if g.leave(false); g.hasRun() {
+			if g.leave(false); g.lasts() {
 				l.nudge(&wire.Nudge{Job: g.row.HomeJob, Revision: AnyRevision})
 			}
 		}

@@ -74,7 +74,7 @@ func (g *guest) reckon() {
 	}
 	g.used, g.leaving = g.used.minus(g.counts.minus(counts)), g.leaving.minus(g.leaves.minus(leaves))
 	g.counts, g.leaves = counts, leaves
-	if idle := g.hasRun() && g.withdrawn && !active; g.counted && idle != g.row.Idle {
+	if idle := g.lasts() && g.withdrawn && !active; g.counted && idle != g.row.Idle {
 		g.row.Idle = idle
 		g.save()
 	}

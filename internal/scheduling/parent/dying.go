@@ -31,6 +31,11 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 		Job: w.id, Attempt: attempt, Groups: groups, Forgetful: forgetful, State: job.State, ExitCode: exitCode,
 		User: job.User, Name: new(w.asked.Name), Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
 	}
+	for _, pt := range w.parts {
+		if d := r.dying[w.id]; pt.link.remote() {
+			d.GoneBy = max(d.GoneBy, int64(r.env.Now().Add(core.LinkLease))+pt.wire.Limit+pt.wire.Grace)
+		}
+	}
 	r.namesakes.set(job.User, w.asked.Name, w.id, job.Ticket.GetArray() == 0)
 	r.env.Put(core.NumberKey(dyingTable, w.id), r.dying[w.id])
 }

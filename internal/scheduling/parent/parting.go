@@ -3,6 +3,7 @@ package parent
 import (
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -32,13 +33,13 @@ func (p served) Parting(group int) bool {
 
 func (p served) Rejoin(group int) { p.link(group).parting.reason = "" }
 
-func (p served) DyingOn(group int) bool {
-	for _, d := range p.running.dying { //nolint:gocritic // any will do
+func (p served) DyingOn(group int) (goneBy core.Time, some bool) {
+	for _, d := range p.running.dying { //nolint:gocritic // a maximum
 		if slices.Contains(d.Groups, int32(group)) {
-			return true
+			goneBy, some = max(goneBy, core.Time(d.GoneBy)), true
 		}
 	}
-	return false
+	return goneBy, some
 }
 
 func (p served) CancelOn(group int, job uint64, reason string) {

@@ -45,8 +45,8 @@ type Parent interface {
 	PartFrom(group int, reason string)
 	Parting(group int) bool
 	Rejoin(group int)
-	// DyingOn reports whether a workflow that has finished may still be running on a cluster.
-	DyingOn(group int) bool
+	// DyingOn reports whether a workflow that has finished may still be running on a cluster, and until when at most.
+	DyingOn(group int) (goneBy core.Time, some bool)
 }
 
 // A Desk has a site's partnerships.
@@ -73,6 +73,8 @@ type partner struct {
 	clock     clock
 	// leaving is pending during the farewell, and resuming until a new leader has gone on with the end.
 	leaving, resuming timers.Timer
+	// outwaiting is pending after the farewell, while a piece of which there was no word may still run.
+	outwaiting timers.Timer
 	// overstaying is set once the farewell goes on only for a grace.
 	overstaying bool
 	meter       meter

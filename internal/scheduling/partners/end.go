@@ -60,7 +60,11 @@ func (p *partner) takeLeave(least time.Duration) {
 			return
 		}
 		p.openSessions()
-		p.writeOff()
+		if goneBy, _ := p.dying(); goneBy > now {
+			p.timers.Set(&p.outwaiting, goneBy, p.writeOff)
+		} else {
+			p.writeOff()
+		}
 	}
 	p.timers.Set(&p.leaving, began.Add(least), look)
 }
@@ -68,8 +72,9 @@ func (p *partner) takeLeave(least time.Duration) {
 // makeWay ends a farewell, if one still waits for a grace, so that a site can be added under the name.
 // If that is the same site, it will yet say when its pieces have gone.
 func (p *partner) makeWay(card *tuttiv1.PartnerCard) {
-	if p.leaving.Pending() {
+	if p.leaving.Pending() || p.outwaiting.Pending() {
 		p.timers.Stop(&p.leaving)
+		p.timers.Stop(&p.outwaiting)
 		if p.openSessions(); !bytes.Equal(card.Authority, p.row.Card.Authority) {
 			p.writeOff()
 		}
@@ -79,7 +84,17 @@ func (p *partner) makeWay(card *tuttiv1.PartnerCard) {
 // stopping reports whether either site may still be running something of the other's.
 func (p *partner) stopping() bool {
 	_, nodeHours := p.Host.Use(int(p.row.Number))
-	return nodeHours > 0 || slices.ContainsFunc(p.row.Remotes, func(r *rows.Partnership_Remote) bool { return p.parent.DyingOn(int(r.Group)) })
+	_, dying := p.dying()
+	return nodeHours > 0 || dying
+}
+
+// dying is Parent.DyingOn for all of the partner's clusters.
+func (p *partner) dying() (goneBy core.Time, some bool) {
+	for _, saved := range p.row.Remotes {
+		by, there := p.parent.DyingOn(int(saved.Group))
+		goneBy, some = max(goneBy, by), some || there
+	}
+	return goneBy, some
 }
 
 func (p *partner) cancelAll() {

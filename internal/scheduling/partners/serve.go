@@ -113,7 +113,9 @@ func (d *Desk) add(name string, card *tuttiv1.PartnerCard) (*partner, error) {
 	case p.stillEnding():
 		return nil, fmt.Errorf("the last partnership with %s is still ending: try again in %v, or once its jobs have had their grace", name, farewell)
 	}
-	p.makeWay(card)
+	if p.makeWay(card); !bytes.Equal(card.Authority, p.row.Card.GetAuthority()) {
+		p.row.Revoked = nil // They were another site's.
+	}
 	for _, saved := range p.row.Remotes {
 		d.parent.Rejoin(int(saved.Group))
 	}
