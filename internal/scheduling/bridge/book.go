@@ -35,8 +35,8 @@ type book struct {
 	spared map[uint64]spare
 	// hearing tells the bridge's own outages from its pilots' silences.
 	hearing hearing
-	// serveFiles is nil in a simulation.
-	serveFiles func(*wire.Visit)
+	// machine is nil in a simulation.
+	machine Machine
 }
 
 func (b *book) start() {

@@ -120,10 +120,17 @@ func (s *shared) obstacle() string {
 		return "Slurm does not answer: " + s.trouble
 	case !s.fresh():
 		return "Slurm has yet to answer"
-	case len(s.view.Obstacles) > 0:
-		return s.view.Obstacles[0]
 	}
-	return ""
+	return s.view.obstacleIn(nil)
+}
+
+// obstacleTo is obstacle for one part, whose partitions may be closed.
+func (s *shared) obstacleTo(spec *wire.Part) string {
+	why := s.obstacle()
+	for i := 0; why == "" && i < len(spec.Pieces); i++ {
+		why = s.view.partitionOf(spec.Pieces[i]).Closed
+	}
+	return why
 }
 
 func (s *shared) saveState() { s.env.Put(StateKey, &s.state) }

@@ -25,6 +25,9 @@ type clerk struct {
 	// pulsed is when the holds were last kept alive, and pulseFailure what came of that.
 	pulsed, pulsedUntil core.Time
 	pulseFailure        error
+	// overdue is when the pulse no longer waits for this visit, and pulsing is set while it is renewed beside that.
+	overdue core.Time
+	pulsing bool
 	// failingSince is when the first of the latest failed scans began, or zero.
 	failingSince core.Time
 	// paused has when each errand that was run lately may be run again.
@@ -45,7 +48,7 @@ type errand struct {
 // advance begins a visit if one is due, and returns when the next will be.
 func (c *clerk) advance() core.Time {
 	if c.away {
-		return core.Never
+		return c.pulseMeanwhile()
 	}
 	now, due := c.env.Now(), c.back.Add(c.period())
 	var errands []errand
@@ -65,6 +68,27 @@ func (c *clerk) advance() core.Time {
 		return due
 	}
 	c.freshUntil = min(c.freshUntil, now.Add(staleAfter+c.rest))
+	c.overdue = now.Add(pulsePeriod)
+	return c.overdue
+}
+
+// pulseMeanwhile keeps the holds alive through a long visit, and returns when it is next due.
+func (c *clerk) pulseMeanwhile() core.Time {
+	if c.env.Now() < c.overdue {
+		return c.overdue
+	} else if c.pulsing || c.view == nil || c.trouble != "" || c.view.pending(Submission{Label: Pulse}) == nil || len(c.book.holds) == 0 {
+		return core.Never
+	}
+	c.pulsing = true
+	c.saveState()
+	c.env.WhenSaved(func() {
+		slurm, e := c.slurm, c.pulse()
+		var result error
+		c.env.Background(func() { result = e.do(slurm) }, func() {
+			c.pulsing, c.overdue = false, c.env.Now().Add(pulsePeriod)
+			e.done(result)
+		})
+	})
 	return core.Never
 }
 

@@ -31,7 +31,7 @@ func (c *clerk) errands() []errand {
 			continue
 		}
 		wanted[p.job.key()] = true
-		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && len(c.view.Obstacles) == 0 {
+		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && c.view.obstacleIn(c.view.partitions[p.job.Partition]) == "" {
 			making = append(making, submit(p.job, func(err error) { p.failure = err }, refusalPause))
 		}
 	}

@@ -105,7 +105,7 @@ func (b *book) troubleAtGate(h *hold) trouble {
 
 // lateness says what a hold was still waiting for at its start time.
 func (h *hold) lateness() trouble {
-	if why := h.obstacle(); why != "" {
+	if why := h.obstacleTo(h.row.Part); why != "" {
 		return trouble{why: why}
 	}
 	if err := h.refused[h.row.Committed.Reservation.Number]; err != nil {

@@ -89,11 +89,12 @@ func (h *hold) flawOf(r *reservation, n int32) string {
 	return ""
 }
 
-// isTaken allows for a job that overruns, until that is the reason for a late start.
+// isTaken allows for a job that overruns, until that is the reason for a late start. No two holds want one node, so any
+// reservation of the bridge's that is in the way is on its way out, as one that a crash of Slurm has brought back.
 func (h *hold) isTaken(r *reservation, n int32) bool {
 	s := span{max(core.Time(r.From), floor(h.view.at)), core.Time(r.Until)}
 	meets := func(c occupancy) bool {
-		return !h.owns(c.label) && c.from < s.until && s.from < c.against(h.row.Part).until
+		return !h.owns(c.label) && h.view.reservations[c.label] == nil && c.from < s.until && s.from < c.against(h.row.Part).until
 	}
 	return slices.ContainsFunc(h.view.occupancies[n], meets) || h.view.repeatsOn(n, s)
 }

@@ -22,6 +22,8 @@ type allowance struct {
 	prolog, epilog time.Duration
 	// guessed is set while no prolog has been timed.
 	guessed bool
+	// leastProlog and leastEpilog are the same times without any guess.
+	leastProlog, leastEpilog time.Duration
 }
 
 // An estimate is what a kind's times call for. It is only the least to allow, unless one was timed.
@@ -83,16 +85,17 @@ func (l learned) allowances(s *Scan) []allowance {
 	for i, class := range s.Classes {
 		if prolog := l.prologs[class.String()]; s.Prologs > 0 {
 			all[i].prolog, all[i].guessed = prolog.or(time.Duration(s.Prologs)*firstGuess), !prolog.timed
+			all[i].leastProlog = prolog.Duration
 		}
-		if s.Epilog {
-			all[i].epilog = l.epilogs[class.String()].or(firstGuess)
+		if epilog := l.epilogs[class.String()]; s.Epilog {
+			all[i].epilog, all[i].leastEpilog = epilog.or(firstGuess), epilog.Duration
 		}
 	}
 	return all
 }
 
 func (a allowance) or(b allowance) allowance {
-	return allowance{max(a.prolog, b.prolog), max(a.epilog, b.epilog), a.guessed || b.guessed}
+	return allowance{max(a.prolog, b.prolog), max(a.epilog, b.epilog), a.guessed || b.guessed, max(a.leastProlog, b.leastProlog), max(a.leastEpilog, b.leastEpilog)}
 }
 
 // retry is how long it takes from giving a pilot up until the next is at its gate.
@@ -121,9 +124,17 @@ func (s Settings) leadWith(a allowance) time.Duration {
 	return s.LeadTime + a.epilog + a.prolog + a.retry()
 }
 
-// lead returns how long before T a part's nodes are reserved.
-func (v *view) lead(spec *wire.Part) (lead time.Duration) {
+// lead returns how long before T a part's nodes are reserved. What is only guessed of that gives way to its deadline.
+func (v *view) lead(spec *wire.Part) time.Duration {
 	a := v.allowance(spec)
+	lead := v.leadAllowing(spec, a)
+	if left := core.Time(spec.Deadline-spec.Limit).Sub(ceil(v.at)) - agreeTime; spec.Deadline != 0 && left < lead {
+		return max(left.Truncate(time.Second), v.leadAllowing(spec, allowance{prolog: a.leastProlog, epilog: a.leastEpilog}))
+	}
+	return lead
+}
+
+func (v *view) leadAllowing(spec *wire.Part, a allowance) (lead time.Duration) {
 	for _, piece := range spec.Pieces {
 		lead = max(lead, v.partitionOf(piece).leadWith(a))
 	}

@@ -50,7 +50,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	}
 	stay := outlook{turn: true, steps: []step{{h.start(), sizeOf(h.row.Part)}}, start: h.start()}
 	switch {
-	case !h.mayMove() || l.obstacle() != "":
+	case !h.mayMove() || l.obstacleTo(spec) != "":
 	case h.row.Phase == launched:
 		// The pilots wait at their gates, so the start may be any time.
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), h.testedBy()))
@@ -67,7 +67,7 @@ func (l *line) look(spec *wire.Part) outlook {
 func (l *line) lookFromLine(spec *wire.Part) outlook {
 	if spec.Evicts && !l.cluster.Slurm.TakesUrgent() {
 		return outlook{reason: jobspec.NoUrgency(l.cluster).Error(), refused: true}
-	} else if why := l.obstacle(); why != "" {
+	} else if why := l.obstacleTo(spec); why != "" {
 		return outlook{reason: why}
 	}
 	now := l.env.Now()

@@ -154,3 +154,11 @@ func (v *view) leastOfRanges(spec *wire.Part) (least int32) {
 	}
 	return least
 }
+
+// obstacleIn says what keeps the bridge from using a partition, or any if that is nil. It returns "" if nothing does.
+func (v *view) obstacleIn(p *partition) string {
+	if len(v.Obstacles) > 0 && v.Obstacles[0] != v.Closed {
+		return v.Obstacles[0]
+	}
+	return cmp.Or(p, unscanned).Closed
+}

@@ -12,7 +12,7 @@ import (
 func (b *book) Hold(m *wire.Hold) {
 	h, made := b.find(m.Part.Job, m.Attempt), &claim{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
-	case b.obstacle() != "":
+	case b.obstacleTo(m.Part) != "":
 	case h == nil && b.standing[m.Part.Job] == nil && !b.crowded(m.Part) && len(m.Tasks) == len(m.Part.Pieces):
 		made.Reservation = b.reserve(m)
 		if made.Reservation != nil {

@@ -24,6 +24,8 @@ const (
 	// firstGuess is allowed for a prolog or an epilog until one has been timed, and then margin times the longest.
 	firstGuess = 5 * time.Minute
 	margin     = 1.25
+	// agreeTime is allowed from a scan to the promise of a start that it has shown.
+	agreeTime = 30 * time.Second
 	// restartTime is how long Slurm may take to clear one pilot away and start the next.
 	restartTime = 20 * time.Second
 

@@ -103,6 +103,8 @@ type Settings struct {
 	MaxAge, AgePeriod time.Duration
 	// Obstacles say what keeps the bridge from holding nodes.
 	Obstacles []string
+	// Closed is the last of them, if the partition starts no job. It hinders no piece that names another.
+	Closed string
 }
 
 // A Node is one of the partition's.

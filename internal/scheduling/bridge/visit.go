@@ -2,20 +2,52 @@ package bridge
 
 import "tutti/internal/contract/wire"
 
-// OnFileVisit gives what serves a visit for files, on the bridge's own machine. A pilot could not, once its job is over.
-func (b *Bridge) OnFileVisit(serve func(*wire.Visit)) { b.book.serveFiles = serve }
+// A Machine is the bridge's own. It takes the visits that need no pilot, since none outlasts its job.
+type Machine interface {
+	// Lacks reports whether any of a visit's files is not there. It may block.
+	Lacks(*wire.Visit) bool
+	// StandIn serves files, or tells a far piece that its partner has gone. It does not wait.
+	StandIn(*wire.Visit)
+}
 
-// Visit gives a visit for a command to the piece's pilot.
+// UseMachine gives the bridge one.
+func (b *Bridge) UseMachine(m Machine) { b.book.machine = m }
+
+// Visit gives a visit to the piece's pilot, unless the bridge's machine will do.
 func (b *book) Visit(m *wire.Visit) {
-	if len(m.Files) > 0 && b.serveFiles != nil {
-		b.serveFiles(m)
-		return
+	switch machine, p := b.machine, b.visited(m); {
+	case machine != nil && len(m.Files) > 0:
+		var lacks bool
+		b.env.Background(func() { lacks = machine.Lacks(m) }, func() {
+			if p := b.visited(m); lacks && p != nil && p.row.Ending == nil && p.silence() < callGap {
+				b.passVisit(p, m)
+			} else {
+				machine.StandIn(m)
+			}
+		})
+	case p != nil:
+		b.passVisit(p, m)
+	case machine != nil && m.Hail != nil && b.standing[m.Job] == nil:
+		machine.StandIn(m)
 	}
-	for _, p := range b.pilots { //nolint:gocritic // a piece has one pilot that is going
-		if h := p.hold; h.id.Job == m.Job && h.row.Phase == going && p.task().Piece == m.Piece && len(p.visits) < mostVisits {
-			p.visits = append(p.visits, m)
-			b.wake(h)
+}
+
+// visited returns the piece that a visit is for, if that has had go and has not ended.
+func (b *book) visited(m *wire.Visit) (found *piece) {
+	for _, h := range b.inOrder() {
+		for _, p := range h.pieces {
+			if h.id.Job == m.Job && h.row.Phase == going && p.task().Piece == m.Piece && p.row.Status.Ended == 0 {
+				found = p
+			}
 		}
+	}
+	return found
+}
+
+func (b *book) passVisit(p *piece, m *wire.Visit) {
+	if len(p.visits) < mostVisits {
+		p.visits = append(p.visits, m)
+		b.wake(p.hold)
 	}
 }
 

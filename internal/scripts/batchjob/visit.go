@@ -1,16 +1,12 @@
 package batchjob
 
 import (
-	"time"
-
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/tunnel"
 )
-
-// deliveryTime is how long a job may keep its nodes for what a script that has completed has sent.
-const deliveryTime = 10 * time.Minute
 
 // boards returns the ways to the bridge's replicas for a visit, which begin as any call does.
 func (f *flight) boards(passage *wire.Passage) []tether.Dialer {
@@ -33,7 +29,7 @@ func (f *flight) deliverLastWords() {
 // isDelivering reports whether a script that has completed still has bytes in its tunnels. Its bridge then leaves it its job.
 func (f *flight) isDelivering(state *wire.ShareState) bool {
 	if f.deliversUntil == 0 && tunnel.Completed(state) && f.scripts != nil && len(f.scripts.order.GetSetting().GetMeeting().GetSites()) > 0 {
-		f.deliversUntil = f.Now().Add(deliveryTime)
+		f.deliversUntil = core.Never // Slurm ends the job at its limit.
 		drained := f.scripts.DrainTunnels()
 		go func() {
 			<-drained

@@ -126,7 +126,7 @@ func (d *daemon) ofItsKind(env core.SchedulerEnv) core.Scheduler {
 	}
 	if d.slurm != nil {
 		b := bridge.New(env, d.Site, d.Addr.Group, d.slurm)
-		b.OnFileVisit((&watchdog.Host{Boards: d.boards}).ServeFiles)
+		b.UseMachine(&watchdog.Host{Boards: d.boards})
 		return b
 	}
 	return child.New(env, d.Site, d.Addr.Group).WithPowerSwitch(d.powerSwitch(env))

@@ -37,18 +37,12 @@ func readAccounting(all record, partitions string) accounting {
 	return a
 }
 
-// readQOSFlags asks the database, since the controller does not show them. While that is down, the last answer stands.
+// readQOSFlags asks the database, since the controller does not show them.
 func (c *Client) readQOSFlags(a *accounting) {
 	if !a.enforced || len(a.partitionQOS) == 0 {
 		return
 	}
-	output, err := c.ask("sacctmgr", "--noheader", "--parsable2", "show", "qos", "format=Name,Flags")
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err != nil && c.config != nil {
-		a.overriding = c.config.overriding
-	}
-	for line := range strings.Lines(output) {
+	for line := range strings.Lines(c.listQOSes("Name", "Flags")) {
 		if name, flags, _ := strings.Cut(line, "|"); strings.Contains(flags, "OverPartQOS") {
 			a.overriding = append(a.overriding, name)
 		}

@@ -65,7 +65,7 @@ func (c *Client) bars(a admission, account string) bool {
 	if a.allowed == nil && a.denied == nil || slices.Contains(a.allowed, account) {
 		return false
 	}
-	tree, err := c.ask("sacctmgr", "--noheader", "--parsable2", "show", "associations", "format=Account,ParentName")
+	tree, err := c.run(sacctmgr(databasePatience, "associations", "Account", "ParentName"))
 	parents := map[string]string{}
 	for line := range strings.Lines(tree) {
 		if child, parent, _ := strings.Cut(strings.TrimSpace(line), "|"); parent != "" {

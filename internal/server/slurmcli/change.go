@@ -192,7 +192,7 @@ func (c *Client) submit(cmd command) (uint64, error) {
 // owner must match too.
 func (c *Client) Cancel(j *bridge.Job) error {
 	if isTrigger(j) {
-		return c.clearPulse(func(string) bool { return true })
+		return c.clearTriggers(c.pulseCommand(), func(string) bool { return true })
 	}
 	return c.tell("scancel", "--name="+j.Name, "--user="+ownerOf(j), fmt.Sprint(j.ID))
 }

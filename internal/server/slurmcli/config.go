@@ -35,6 +35,8 @@ type config struct {
 	slurmUser string
 	// barsRoot is set if root may have no job.
 	barsRoot bool
+	// refuge is where root's jobs go while the partition is closed, or "".
+	refuge string
 	// unusable has the obstacles that keep a replica from starting. Pieces run on in a partition that is closed.
 	unusable []string
 	// memory is the most that a job may ask for.
@@ -103,7 +105,7 @@ func (c *Client) readConfig() (*config, error) {
 	read.takeTopology(topology)
 	c.readQOSFlags(&read.accounting)
 	if c.TakesUrgent() {
-		read.preemption = readPreemption(&c.Slurm, readSettings(settings), partitions, c.askQOSes(settings, known))
+		read.preemption = readPreemption(&c.Slurm, readSettings(settings), partitions, c.askQOSes(settings))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -193,8 +195,21 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	lacks(now.Before(began.Add(-maxSkew)) || now.After(answered.Add(maxSkew)),
 		"the controller's clock is %s from the bridge's: keep both in time with NTP", units.FormatDuration(now.Sub(began).Abs().Round(time.Second)))
 	read.unusable = read.Obstacles
-	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
+	if partition != nil && partition["State"] != "UP" {
+		read.Closed = fmt.Sprintf("Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
+		read.Obstacles, read.refuge = append(read.Obstacles, read.Closed), openToRoot(partitions)
+	}
 	return read
+}
+
+// openToRoot returns a partition that would take root's held jobs, or "".
+func openToRoot(partitions string) string {
+	for line := range strings.Lines(partitions) {
+		if r := pairs(line); r["State"] == "UP" && r["DisableRootJobs"] != "YES" && r.text("Nodes") != "" && r.number("MinNodes") <= 1 {
+			return r["PartitionName"]
+		}
+	}
+	return ""
 }
 
 // isPublic reports whether Slurm shows a partition to every user.
@@ -222,7 +237,7 @@ func (c *config) checkCPUs(nodes string) {
 // refuse adds an obstacle that keeps a replica from starting.
 func (c *config) refuse(format string, args ...any) {
 	why := fmt.Sprintf(format, args...)
-	c.Obstacles, c.unusable = append(c.Obstacles, why), append(slices.Clone(c.unusable), why)
+	c.Obstacles, c.unusable = slices.Insert(slices.Clone(c.Obstacles), len(c.unusable), why), append(slices.Clone(c.unusable), why)
 }
 
 // Check says all that would keep the bridge from working. A controller that is only down is

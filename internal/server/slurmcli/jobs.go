@@ -26,6 +26,8 @@ var jobFields = []string{
 	"EligibleTime",
 }
 
+const folderField = "WorkDir"
+
 // forEver is what Slurm plans for a job that has no limit.
 const forEver = 365 * units.Day
 
@@ -49,7 +51,7 @@ const root = "root"
 func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	id := bridge.JobID{Number: uint64(r.number("JobID")), User: r["UserName"], Submitted: r.time("SubmitTime")}
 	j := bridge.Job{ID: id.Number, Submitted: id.Submitted}
-	switch label := cmp.Or(known[id], c.labelOf(r["Name"])); {
+	switch label := cmp.Or(known[id], c.labelOfJob(r)); {
 	case label == "":
 	case label != bridge.Pulse && label != starterLabel:
 		j.Label, j.Name, j.User = label, r["Name"], id.User
@@ -57,6 +59,14 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 		j.Label, j.Name = label, r["Name"]
 	}
 	return j
+}
+
+// labelOfJob is "" for a job that only has the name of one of the bridge's, all of which have the root folder for their own.
+func (c *Client) labelOfJob(r record) string {
+	if r[folderField] != "/" {
+		return ""
+	}
+	return c.labelOf(r["Name"])
 }
 
 // readJob fills in a job, and reports whether it is the bridge's, or has or wants nodes of its partition.

@@ -3,6 +3,7 @@ package slurmcli
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -49,6 +50,16 @@ func (c *Client) callRounder(job uint64, limit time.Duration, end core.Time) err
 		return nil
 	}
 	return err
+}
+
+// roundUpSurely has the controller run roundUp again if it restarts meanwhile, since this process may end with it.
+func (c *Client) roundUpSurely(words []string) error {
+	again := c.reaperCommand(strings.Join(words, " "))
+	_ = c.trigger(again, "--primary_slurmctld_resumed_operation") // This try may still do.
+	if err := c.roundUp(words); err != nil {
+		return err
+	}
+	return c.clearTriggers(again, func(rest string) bool { return rest == "" })
 }
 
 // roundUp gives a job the next minute as its limit runs out, unless someone has changed that. It takes the words

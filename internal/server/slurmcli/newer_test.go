@@ -148,8 +148,8 @@ func TestNewerLimitsAndBillsAreCountedAsSlurmDoes(t *testing.T) {
 }
 
 func TestUnderPreemptionByPriorityOnlyLowerJobsAreVictims(t *testing.T) {
-	c := canned(t, nodeLine("allocated"), jobLine("State=RUNNING NodeList=n1 StartTime=5 PriorityLong=8")+"¦¦"+
-		jobLine("JobID=2 State=RUNNING NodeList=n1 StartTime=5 PriorityLong=10")+"¦¦"+jobLine("JobID=3 Partition=now Name=OURS-rank-1")+"¦¦", "")
+	c := canned(t, nodeLine("allocated"), jobLine("State=RUNNING NodeList=n1 StartTime=5 PriorityLong=8")+"¦¦\n"+
+		jobLine("JobID=2 State=RUNNING NodeList=n1 StartTime=5 PriorityLong=10")+"¦¦\n"+jobLine("JobID=3 Partition=now Name=OURS-rank-1")+"¦¦", "")
 	c.config.preemption = readPreemption(&site.Slurm{UrgentPartition: "now"}, pairs("PreemptType=preempt/partition_prio PreemptMode=REQUEUE,PRIORITY"),
 		"PartitionName=now PriorityTier=5\nPartitionName=batch PriorityTier=1 PreemptMode=REQUEUE\n", nil)
 	if s, err := c.Scan(nil); err != nil || s.Jobs[0].Preemptible == 0 || s.Jobs[1].Preemptible != 0 {

@@ -29,16 +29,12 @@ type preemption struct {
 
 var qosFields = []string{"Name", "Preempt", "PreemptMode", "GraceTime", "PreemptExemptTime"}
 
-// askQOSes returns those in the database, by name. While that is down, the last answer stands.
-func (c *Client) askQOSes(settings string, last *config) map[string]record {
+// askQOSes returns those in the database, by name.
+func (c *Client) askQOSes(settings string) map[string]record {
 	if !strings.Contains(settings, "accounting_storage/slurmdbd") {
 		return nil
 	}
-	output, err := c.ask("sacctmgr", "--noheader", "--parsable2", "show", "qos", "format="+strings.Join(qosFields, ","))
-	if err != nil && last != nil {
-		return last.qoses
-	}
-	return readQOSes(output)
+	return readQOSes(c.listQOSes(qosFields...))
 }
 
 func readQOSes(output string) map[string]record {

@@ -21,12 +21,12 @@ func (c *Client) beat(config *config, pulse *bridge.Job, deadline string) (err e
 	switch {
 	case config.barsRoot:
 		if err = c.addToPulse(deadline); err == nil {
-			err = c.clearPulse(func(word string) bool { return word != deadline && word != signature })
+			err = c.clearTriggers(c.pulseCommand(), func(word string) bool { return word != deadline && word != signature })
 		}
 	case pulse != nil:
 		err = c.update(pulse, "Comment="+deadline)
 	default:
-		_, err = c.submit(c.held(bridge.Pulse, "--comment="+deadline))
+		_, err = c.submit(c.held(config, bridge.Pulse, "--comment="+deadline))
 	}
 	return err
 }
@@ -40,7 +40,7 @@ func (c *Client) sign(pulse *bridge.Job) error {
 
 func (c *Client) isSigned(pulse *bridge.Job) (bool, error) {
 	if isTrigger(pulse) {
-		words, err := c.readPulse()
+		words, err := c.readTriggers(c.pulseCommand())
 		return words[signature] != "", err
 	}
 	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse.ID))
@@ -56,20 +56,20 @@ func (c *Client) addToPulse(word string) error {
 	return nil
 }
 
-// readPulse returns the triggers' numbers, by their words.
-func (c *Client) readPulse() (map[string]string, error) {
+// readTriggers returns the numbers of those whose programs begin alike, by the words that follow.
+func (c *Client) readTriggers(program string) (map[string]string, error) {
 	output, err := c.strigger("--get", "--noheader")
 	words := map[string]string{}
 	for line := range strings.Lines(output) {
-		if columns, word, found := strings.Cut(line, c.pulseCommand()); found {
+		if columns, word, found := strings.Cut(line, program); found {
 			words[strings.TrimSpace(word)], _, _ = strings.Cut(strings.TrimSpace(columns), " ")
 		}
 	}
 	return words, err
 }
 
-func (c *Client) clearPulse(unwanted func(word string) bool) error {
-	words, err := c.readPulse()
+func (c *Client) clearTriggers(program string, unwanted func(word string) bool) error {
+	words, err := c.readTriggers(program)
 	for word, number := range words {
 		if unwanted(word) {
 			_, failure := c.strigger("--clear", "--id="+number)
@@ -81,7 +81,7 @@ func (c *Client) clearPulse(unwanted func(word string) bool) error {
 
 // addTriggerPulse adds one that is made of triggers, if there is one.
 func (c *Client) addTriggerPulse(found *leftovers) error {
-	words, err := c.readPulse()
+	words, err := c.readTriggers(c.pulseCommand())
 	if len(words) == 0 {
 		return err
 	}

@@ -66,8 +66,12 @@ func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 }
 
 // held returns the command that submits a job of root's. One that names no memory may get more than a cap allows.
-func (c *Client) held(label string, args ...string) command {
-	return c.sbatch(label, append(args, "--hold", "--time=1", "--mem=1")...)
+func (c *Client) held(config *config, label string, args ...string) command {
+	cmd := c.sbatch(label, append(args, "--hold", "--time=1", "--mem=1")...)
+	if config.refuge != "" {
+		cmd.args = append(cmd.args, "--partition="+config.refuge)
+	}
+	return cmd
 }
 
 // checkReaper complains if no reaper has signed the pulse, well after one was called for.
@@ -83,7 +87,7 @@ func (c *Client) checkReaper(pulse *bridge.Job, reaperAt time.Time) error {
 }
 
 func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err error) {
-	cmd, starter := c.held(starterLabel), &bridge.Job{Name: c.prefix + starterLabel}
+	cmd, starter := c.held(config, starterLabel), &bridge.Job{Name: c.prefix + starterLabel}
 	if config.barsRoot {
 		sponsor.Label = sponsoredLabel
 		if cmd, err = c.ownersJob(config.of(sponsor.Partition), sponsor); err != nil {
@@ -131,7 +135,7 @@ func (c *Client) strigger(args ...string) (string, error) {
 
 // Reap is the program's reaper verb. Its arguments come from this package, and Slurm adds one.
 func Reap(args []string) error {
-	if len(args) != 4 && len(args) != 6 {
+	if !slices.Contains([]int{4, 6, 7}, len(args)) {
 		return errors.New("only Slurm starts a reaper")
 	}
 	program, err := os.Executable()
@@ -139,8 +143,8 @@ func Reap(args []string) error {
 		return err
 	}
 	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
-	if len(args) == 6 {
-		return c.roundUp(args[3:])
+	if len(args) > 4 {
+		return c.roundUpSurely(args[3:6])
 	}
 	return c.reap(reaperShift)
 }
@@ -234,9 +238,9 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
 	fields := append([]string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
-	records, err := c.list("squeue", fields, "--all", "--states=all")
+	records, err := c.list("squeue", append(fields, folderField), "--all", "--states=all")
 	for _, r := range records {
-		if receipt := r.receipt(c.labelOf(r["Name"])); receipt != nil {
+		if receipt := r.receipt(c.labelOfJob(r)); receipt != nil {
 			guests[receipt.Job] = true
 		} else if c.labelOf(r["Reservation"]) != "" {
 			guests[uint64(r.number("JobID"))] = true

@@ -52,7 +52,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return err
 	})
 	asking.Go(func() (err error) {
-		jobs, err = c.list("squeue", slices.Concat(jobFields, config.victimFields(), config.noticeFields), "--all", "--states=all")
+		jobs, err = c.list("squeue", slices.Concat(jobFields, config.victimFields(), config.noticeFields, []string{folderField}), "--all", "--states=all")
 		return err
 	})
 	asking.Go(func() (err error) {

@@ -45,6 +45,8 @@ type Client struct {
 
 	// sleepers is for one scan at a time.
 	sleepers sleepers
+	// listings has each by its fields. Mu guards what is in them.
+	listings sync.Map
 
 	mu sync.Mutex
 	// config is the last that was read, or nil.
@@ -73,11 +75,27 @@ type command struct {
 	// as is who runs it, unless it is nil.
 	as    *syscall.Credential
 	input string
+	// timeout replaces the usual one, unless it is zero.
+	timeout time.Duration
+}
+
+// A complaint is a command's standard error. It gives up an sbatch that begins to wait for room in a full queue.
+type complaint struct {
+	strings.Builder
+	giveUp func()
+}
+
+func (c *complaint) Write(data []byte) (int, error) {
+	n, err := c.Builder.Write(data)
+	if strings.Contains(c.String(), "sleeping and retrying") {
+		c.giveUp()
+	}
+	return n, err
 }
 
 // run returns what a command printed. An error is the last line of its complaint, with any limit that the one before names.
 func (c *Client) run(cmd command) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(cmd.timeout, commandTimeout))
 	defer cancel()
 	process := exec.CommandContext(ctx, filepath.Join(c.Commands, cmd.name), cmd.args...)
 	// Variables such as SQUEUE_STATES would change the answers, and a job inherits sbatch's.
@@ -85,7 +103,7 @@ func (c *Client) run(cmd command) (string, error) {
 	if cmd.name != "sbatch" {
 		process.Env = append(process.Env, "TZ=UTC", "SLURM_TIME_FORMAT=%s")
 	}
-	var complaint strings.Builder
+	complaint := complaint{giveUp: cancel}
 	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.input), &complaint, time.Second
 	process.SysProcAttr = &syscall.SysProcAttr{Credential: cmd.as}
 	output, err := process.Output()

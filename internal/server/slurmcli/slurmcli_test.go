@@ -87,13 +87,13 @@ func TestCheckNamesAllThatTheMachineLacks(t *testing.T) {
 	}
 }
 
-// canned returns a client whose commands print some text, in which each ¦ ends a field.
+// canned returns a client whose commands print some text, in which each ¦ ends a field. Every job has the root folder.
 func canned(t *testing.T, nodes, jobs, reservations string) *Client {
 	dir := t.TempDir()
 	c := New(site.Slurm{Conf: dir + "/slurm.conf", Commands: dir}, &wire.PilotTicket{})
 	c.config, c.ticket = parse(c, "", usualPartition), nil
 	for name, text := range map[string]string{"sinfo": nodes, "squeue": jobs, "scontrol": reservations, "strigger": ""} {
-		script := "#!/bin/sh\nfor last; do :; done\nsed \"s/¦/${last##*:}/g\" <<'END'\n" + strings.ReplaceAll(text, "OURS-", c.prefix) + "\nEND\n"
+		script := "#!/bin/sh\nfor last; do :; done\ncase $last in *WorkDir*) folder='s,¦$,¦/¦,;';; esac\nsed \"${folder}s/¦/${last##*:}/g\" <<'END'\n" + strings.ReplaceAll(text, "OURS-", c.prefix) + "\nEND\n"
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700); err != nil {
 			t.Fatal(err)
 		}

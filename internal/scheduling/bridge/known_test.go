@@ -1,0 +1,47 @@
+package bridge
+
+import (
+	"errors"
+	"testing"
+
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
+)
+
+// lostStart returns why the hold was given up, or nil.
+func (r *rig) lostStart() error {
+	if report := r.report(); report.Phase == wire.Phase_PHASE_ENDED {
+		return errors.New(report.Reason)
+	}
+	return nil
+}
+
+func TestAPromiseOutlastsAStepInItsHomesTime(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(guestOf(1000), 685)
+	r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Revision: 1, Start: int64(at(688))}}})
+	knownbug.Expect(t, "E86", r.lostStart())
+}
+
+func TestNothingIsHeldThatNoReaperWouldRemove(t *testing.T) {
+	r := newRig(t)
+	r.slurm.pulseRefusal = errors.New("no job can start a reaper")
+	var wrong error
+	if r.quote(partOf(1000, 2)); r.hold(partOf(1000, 2), 75) {
+		wrong = errors.New("the hold would outlast the bridge")
+	}
+	knownbug.Expect(t, "E115", wrong)
+}
+
+func TestAHoldLeavesANodeThatSlurmKeepsCompleting(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.until(600)
+	*r.slurm.job(1) = Job{ID: 1, State: Completing, End: at(620), Nodes: []int32{0}}
+	r.until(674)
+	var wrong error
+	if nodes := r.book.find(1000, 1).row.Committed.Reservation.Nodes[0]; nodes == "n[0-1]" {
+		wrong = errors.New("a second before its start it waits for n0, beside two idle nodes")
+	}
+	knownbug.Expect(t, "E75", wrong)
+}

@@ -1,0 +1,40 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+func TestAReservationThatACrashBringsBackCostsNoStart(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 4), 675)
+	r.until(10)
+	r.slurm.did, r.slurm.state.Reservations = nil, []Reservation{{Label: "7000-1-1", From: at(600), Until: at(1000), Nodes: []int32{0, 1, 2, 3}}}
+	r.until(20)
+	if r.wantDone("unreserve 7000-1-1, reserve 1000-1-1 n[0-3] from 600"); r.report().Phase != wire.Phase_PHASE_COMMITTED {
+		t.Errorf("the report is %v", r.report())
+	}
+}
+
+func TestThePulseOutlastsALongVisit(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 4), 675)
+	r.clerk.away = true
+	if r.until(60); r.slurm.aliveUntil < at(60).Add(pulseLife-pulsePeriod) {
+		t.Errorf("after a minute the reaper would wait until %v", r.slurm.aliveUntil.Sub(zero))
+	}
+}
+
+func TestOnlyWhatIsGuessedOfALeadGivesWayToADeadline(t *testing.T) {
+	r, part := newRig(t), partOf(1000, 2)
+	r.slurm.state.Prologs = 1
+	r.until(10)
+	for deadline, start := range map[float64]float64{9000: 705, 400: 310, 150: 105} {
+		part.Deadline = int64(at(deadline))
+		if lead := r.view.lead(part); lead != time.Duration(start-10)*time.Second {
+			t.Errorf("with a deadline at %g s the lead is %v", deadline, lead)
+		}
+	}
+}
