@@ -183,3 +183,11 @@ func TestBridgeKeepsAStartThoughALowerJobFillsItsAccountsLimit(t *testing.T) {
 	})
 	knownbug.Expect(t, "E74", wrong)
 }
+
+func TestBridgeLetsAQOSPassItsPartitionsLimits(t *testing.T) {
+	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=qos", "PartitionName=brief Nodes=ALL MaxTime=1 MaxNodes=1")
+	s.addToAccounts(1, "add qos long Flags=PartitionTimeLimit,PartitionMaxNodes", "add account land", "add user "+owner+" account=land qos=normal,long")
+	check(t, s.kill(ash, trace.AllReplicas)()) // The bridge reads Slurm's settings afresh.
+	s.finish(s.submit(s.charged("true", 2, "", "brief", "normal")).Id, tuttiv1.State_STATE_FAILED)
+	s.finish(s.submit(s.charged("true", 2, "", "brief", "long")).Id, tuttiv1.State_STATE_COMPLETED)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
@@ -47,9 +48,23 @@ func (s *Scan) isIn(partition string, class int) bool {
 	return s.Members == nil || slices.Contains(s.Members[class], partition)
 }
 
-// partitionOf returns a piece's, which has no nodes until a scan has covered it.
+// partitionOf returns a piece's, as it is for its QOS. It has no nodes until a scan has covered it.
 func (v *view) partitionOf(piece *tuttiv1.Piece) *partition {
-	return cmp.Or(v.partitions[piece.Partition], unscanned)
+	p, leave := cmp.Or(v.partitions[piece.Partition], unscanned), v.Leaves[strings.ToLower(piece.Qos)]
+	if p == unscanned || leave == (Leave{}) {
+		return p
+	}
+	wider := *p
+	if leave.MaxLimit {
+		wider.MaxLimit = 0
+	}
+	if leave.MinNodes {
+		wider.MinNodes = 0
+	}
+	if leave.MaxNodes {
+		wider.MaxNodes = 0
+	}
+	return &wider
 }
 
 var unscanned = &partition{cluster: &site.Cluster{}}

@@ -66,6 +66,8 @@ type Scan struct {
 	// each class, in which "" is the bridge's own.
 	Others  map[string]Settings
 	Members [][]string
+	// Leaves has each QOS's, by its name.
+	Leaves map[string]Leave
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
 	// Partial is set while Slurm has yet to be asked about some nodes that it hides.
@@ -75,6 +77,9 @@ type Scan struct {
 	// Warnings name the states that the bridge does not know, and say what it does about them.
 	Warnings []string
 }
+
+// A Leave says which of a partition's bounds a QOS's jobs may pass.
+type Leave struct{ MaxLimit, MinNodes, MaxNodes bool }
 
 // Settings are those of Slurm's that a bridge goes by.
 type Settings struct {

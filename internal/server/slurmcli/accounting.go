@@ -18,6 +18,8 @@ type accounting struct {
 	partitionQOS, weights record
 	// overriding has the QOSes that go before a partition's.
 	overriding []string
+	// leaves is nil if there is no database.
+	leaves map[string]bridge.Leave
 }
 
 func readAccounting(all record, partitions string) accounting {
@@ -26,6 +28,9 @@ func readAccounting(all record, partitions string) accounting {
 		enforced: strings.Contains(enforce, "limits"), safe: strings.Contains(enforce, "safe"),
 		billsMost: strings.Contains(all["PriorityFlags"], "MAX_TRES"), addsGRES: strings.Contains(all["PriorityFlags"], "MAX_TRES_GRES"),
 		partitionQOS: record{}, weights: record{},
+	}
+	if all["AccountingStorageType"] == "accounting_storage/slurmdbd" {
+		a.leaves = map[string]bridge.Leave{}
 	}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
@@ -39,11 +44,14 @@ func readAccounting(all record, partitions string) accounting {
 
 // readQOSFlags asks the database, since the controller does not show them.
 func (c *Client) readQOSFlags(a *accounting) {
-	if !a.enforced || len(a.partitionQOS) == 0 {
+	if a.leaves == nil {
 		return
 	}
 	for line := range strings.Lines(c.listQOSes("Name", "Flags")) {
-		if name, flags, _ := strings.Cut(line, "|"); strings.Contains(flags, "OverPartQOS") {
+		name, flags, _ := strings.Cut(line, "|")
+		has := func(flag string) bool { return strings.Contains(flags, flag) }
+		a.leaves[name] = bridge.Leave{MaxLimit: has("PartitionTimeLimit"), MinNodes: has("PartitionMinNodes"), MaxNodes: has("PartitionMaxNodes")}
+		if has("OverPartQOS") {
 			a.overriding = append(a.overriding, name)
 		}
 	}

@@ -67,7 +67,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return nil, err
 	}
 	s := &bridge.Scan{Settings: config.Settings, Partial: partial, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
-	nodes = config.addPartitions(s, nodes, named)
+	s.Leaves, nodes = config.leaves, config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
 		name: config.partition, others: others, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),

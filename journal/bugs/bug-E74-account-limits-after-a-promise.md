@@ -1,0 +1,7 @@
+# E74: Slurm's accounting can cost a promised start
+
+**Found by** a review of the journal and the manual, by a model. It is open.
+
+**Fixed.** A piece that names a QOS with `PartitionTimeLimit`, `PartitionMinNodes` or `PartitionMaxNodes` was refused by bounds that Slurm waives. `TestBridgeLetsAQOSPassItsPartitionsLimits` shows that on real Slurm. A default QOS's leave, `UsageFactor` and `LimitFactor` are still not counted.
+
+**Still open.** A reservation keeps nodes, and no room in a limit. Only a running job has that, so a pilot that was submitted early would keep none, and holding the account's other jobs would change what is not the bridge's. Neither was built. `TestBridgeKeepsAStartThoughALowerJobFillsItsAccountsLimit` is expected to fail.
