@@ -149,3 +149,31 @@ func SitsIn(s *site.Site, spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
 	}
 	return nil
 }
+
+// ReservedClasses divides the classes that suit a reservation's piece, given how many its cluster had when it was made. Its own are
+// those that are as good as one of these. If they have too few nodes, less memory, storage or CPUs will do. If there is none, any will.
+func ReservedClasses(cluster *site.Cluster, piece *tuttiv1.Piece, had int32) (own, others []int32) {
+	need := cluster.Need(piece)
+	first := slices.DeleteFunc(slices.Clone(cluster.Classes[:min(int(had), len(cluster.Classes))]), func(c site.Class) bool { return !c.Meets(&need) })
+	for range 2 {
+		nodes := 0
+		own, others = nil, nil
+		for _, class := range cluster.Matching(piece) {
+			if c := &cluster.Classes[class]; slices.ContainsFunc(first, func(old site.Class) bool { return c.Meets(&old) }) {
+				own, nodes = append(own, class), nodes+c.Count
+			} else {
+				others = append(others, class)
+			}
+		}
+		if nodes >= int(piece.Nodes) {
+			break
+		}
+		for i := range first {
+			first[i].CPUs, first[i].Memory, first[i].Storage = 0, 0, 0
+		}
+	}
+	if own == nil {
+		return others, nil
+	}
+	return own, others
+}

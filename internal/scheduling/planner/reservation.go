@@ -7,7 +7,9 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -80,25 +82,17 @@ func (p *Planner) Reserve(all []*rows.ChildReservation) {
 	for _, row := range all {
 		r := &reservation{ChildReservation: row}
 		r.asked.Describe(p.cluster, row.Spec.Pieces, 0, 0, 0)
-		r.preferFirstClasses()
+		r.preferFirstClasses(p.cluster)
 		list = append(list, r)
 	}
 	p.reservations.list = list
 	p.Replan()
 }
 
-// preferFirstClasses puts last the classes that are newer than the reservation, since its tenants were checked against only the others.
-func (r *reservation) preferFirstClasses() {
-	for i, need := range r.asked.Needs {
-		var first, later []int32
-		for _, class := range need.Classes {
-			if class < r.Classes {
-				first = append(first, class)
-			} else {
-				later = append(later, class)
-			}
-		}
-		r.asked.Needs[i].Classes = slices.Concat(first, later)
+// preferFirstClasses puts the reservation's own first, since its tenants were checked against only those.
+func (r *reservation) preferFirstClasses(cluster *site.Cluster) {
+	for i, piece := range r.Spec.Pieces {
+		r.asked.Needs[i].Classes = slices.Concat(jobspec.ReservedClasses(cluster, piece, r.Classes))
 	}
 }
 
