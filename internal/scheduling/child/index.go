@@ -86,6 +86,11 @@ func (x *jobIndex) add(j *job) {
 
 // note follows a change of a job's state.
 func (x *jobIndex) note(j *job) {
+	if more := lobby.EventsWeight(j.row.History) - j.eventsWeight; more != 0 && x.get(j.ID) == j {
+		j.eventsWeight += more
+		x.weights[j.spec.User] += more
+		x.wholeWeight += more
+	}
 	if user := j.spec.User; jobspec.Finished(j.row.State) {
 		if x.lingering[user] == nil {
 			x.lingering[user] = map[uint64]bool{}
@@ -118,7 +123,7 @@ func (x *jobIndex) remove(j *job) {
 }
 
 func (x *jobIndex) weigh(j *job, sign int) {
-	weight := sign * lobby.Weight(core.GroupOf(j.ID), j.spec)
+	weight := sign * (lobby.Weight(core.GroupOf(j.ID), j.spec) + j.eventsWeight)
 	x.weights[j.spec.User] += weight
 	x.wholeWeight += weight
 }

@@ -27,6 +27,8 @@ type job struct {
 	spec *tuttiv1.JobSpec
 	// index is the job's place in its user's list.
 	index int
+	// eventsWeight is what its history counts for in the index.
+	eventsWeight int
 	// standIn is in the queue in its place, or nil.
 	standIn *standIn
 }
