@@ -1130,7 +1130,9 @@ type ParentReservation struct {
 	// Key is that of the request that asked for it.
 	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Granted is set once every cluster has saved the nodes of its first slot.
-	Granted       bool `protobuf:"varint,4,opt,name=granted,proto3" json:"granted,omitempty"`
+	Granted bool `protobuf:"varint,4,opt,name=granted,proto3" json:"granted,omitempty"`
+	// Classes counts those that each piece's cluster had when it was made. Formats 1 to 6 lack it.
+	Classes       []int32 `protobuf:"varint,5,rep,packed,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1193,13 @@ func (x *ParentReservation) GetGranted() bool {
 		return x.Granted
 	}
 	return false
+}
+
+func (x *ParentReservation) GetClasses() []int32 {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
 }
 
 // ParentSearch says where a restored parent has yet to look for attempts that are later than its backup.
@@ -1486,12 +1495,13 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\x05R\x06groups\x12!\n" +
 	"\fscript_ended\x18\x02 \x01(\x03R\vscriptEnded\x12#\n" +
 	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\bR\x05heard\"\x82\x01\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heard\"\x9c\x01\n" +
 	"\x11ParentReservation\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.tutti.v1.ReservationR\x04spec\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\bR\agranted\">\n" +
+	"\agranted\x18\x04 \x01(\bR\agranted\x12\x18\n" +
+	"\aclasses\x18\x05 \x03(\x05R\aclasses\">\n" +
 	"\fParentSearch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x05R\x06groups\"Q\n" +

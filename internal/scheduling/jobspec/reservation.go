@@ -127,18 +127,24 @@ func MayUse(spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
 	return nil
 }
 
-// SitsIn refuses one for which some of the reservation's nodes might not do, too.
-func SitsIn(s *site.Site, spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
+// SitsIn refuses one for which some of the reservation's nodes might not do, too. had is by piece, as for ReservedClasses.
+func SitsIn(s *site.Site, spec *tuttiv1.JobSpec, r *tuttiv1.Reservation, had []int32) error {
 	if err := MayUse(spec, r); err != nil {
 		return err
 	}
 	needs, counts := make([]plan.Need, len(spec.Pieces)), make([]int32, len(r.Pieces))
+	own := make([][]int32, len(r.Pieces))
 	for i, piece := range spec.Pieces {
 		cluster := s.Cluster(piece.Cluster)
 		needs[i].Nodes = piece.Nodes
 		for k, kept := range r.Pieces {
 			unfit := func(class int32) bool { return !slices.Contains(cluster.Matching(piece), class) }
-			if counts[k] = kept.Nodes; kept.Cluster == piece.Cluster && !slices.ContainsFunc(cluster.Matching(kept), unfit) {
+			if counts[k] = kept.Nodes; kept.Cluster != piece.Cluster {
+				continue
+			} else if own[k] == nil {
+				own[k], _ = ReservedClasses(cluster, kept, had[k])
+			}
+			if !slices.ContainsFunc(own[k], unfit) {
 				needs[i].Classes = append(needs[i].Classes, int32(k))
 			}
 		}

@@ -180,6 +180,15 @@ func (p *Parent) followSlots(r *reservation) {
 		p.dropReservation(r, "its time is over")
 		return
 	}
+	if r.Classes == nil {
+		r.Classes = make([]int32, len(r.Spec.Pieces))
+		for i, piece := range r.Spec.Pieces {
+			if cluster := p.site.Cluster(piece.Cluster); cluster != nil {
+				r.Classes[i] = int32(len(cluster.Classes))
+			}
+		}
+		p.env.Put(r.key(), r.ParentReservation)
+	}
 	r.end = min(r.Count(), r.first+mostSlots, max(r.first+2, r.After(now.Add(slotsAhead))))
 	p.sendReserve(p.linksOf(r)...)
 	switch {

@@ -55,7 +55,7 @@ func (g *registry) tenancyOf(spec *tuttiv1.JobSpec) (tenancy, error) {
 // mayBeTenant is asked only at submission. A tenant whose nodes an edit of the site then takes away waits, like any job.
 func (g *registry) mayBeTenant(spec *tuttiv1.JobSpec) error {
 	if r := g.reservations.named(spec.Reservation); r != nil && r.Granted {
-		if err := jobspec.SitsIn(g.site, spec, r.Spec); err != nil {
+		if err := jobspec.SitsIn(g.site, spec, r.Spec, r.Classes); err != nil {
 			return err
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/plan"

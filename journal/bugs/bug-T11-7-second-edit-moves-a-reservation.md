@@ -1,0 +1,11 @@
+# T11-7: a second edit moved a reservation off its GPU nodes
+
+**Found** by a model that tested the fix of [F119](bug-F119-added-node-fails-tenants.md). CPU nodes were added, and the GPU nodes got more memory. The reservation's jobs then failed.
+
+**Cause.** An edited node has a new class, which counted as newer than the reservation.
+
+**Fix.** A reservation's own classes are those that are as good as one that it could have had when it was made. If those have too few nodes, less memory, storage or CPUs will do.
+
+**Not covered.** A reservation from formats 1 to 6 takes for its own whatever the site has at the upgrade, so nodes that are added in that same step count. So does a cluster that is restored from a backup which is older than the reservation.
+
+**Test:** `TestAReservationKeepsItsGPUsThroughEditsOfTheSite`.
