@@ -20,12 +20,20 @@ type lingering struct {
 
 // lingers has the job looked at again once it no longer does.
 func (c *Child) lingers(job uint64) bool {
-	unheard := !c.fleet.Settled() && c.times.anyEpilog()
+	unheard := c.epilogsUnheard()
 	if !unheard && !c.fleet.Lingers(job) {
 		return false
 	}
 	c.lingering.jobs[job], c.lingering.unsettled = true, c.lingering.unsettled || unheard
 	return true
+}
+
+func (c *Child) epilogsUnheard() bool { return !c.fleet.Settled() && c.times.anyEpilog() }
+
+// mayLinger is the lobby's MayLinger.
+func (c *Child) mayLinger(job uint64) bool {
+	p := c.preparer.open[c.jobs.get(job).row.Preparation.GetBerth()]
+	return c.epilogsUnheard() || c.fleet.Lingers(job) || p != nil && p.census.Staging > 0
 }
 
 func (c *Child) followLingering() {

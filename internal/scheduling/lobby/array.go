@@ -102,7 +102,7 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
 	switch {
 	case job.Begun:
-	case job.Fenced && seated(t) && t.Hold != 0:
+	case seated(t) && t.Hold != 0 && (job.Fenced || a.row.Throttle > 0 && l.lingersInSeat(id)):
 		t.Outside = heldInSeat
 	default:
 		if seated(t) {

@@ -5,6 +5,8 @@ import "tutti/internal/contract/rows"
 // A census is what a new leader needs from the tickets of all jobs. It is kept as their rows are
 // loaded, so that Start need not look at a million of them.
 type census struct {
+	// heldInSeat may also have tasks that no longer are.
+	heldInSeat []uint64
 	// dependents are the jobs that have unmet dependencies.
 	dependents map[uint64]bool
 	// inside counts each array's tasks that have been let in.
@@ -16,6 +18,9 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 	l.growth.add(id, "", afterWeight(t.GetAsked()))
 	if len(t.GetAfter()) > 0 {
 		l.census.dependents[id] = true
+	}
+	if t.GetOutside() == heldInSeat {
+		l.census.heldInSeat = append(l.census.heldInSeat, id)
 	}
 	l.census.count(t, 1)
 }

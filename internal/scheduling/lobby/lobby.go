@@ -16,6 +16,7 @@ package lobby
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -141,6 +142,8 @@ type Lobby struct {
 	MayBeTenant func(*tuttiv1.JobSpec) error
 	// MayCross does the same for a job's pieces on partners' clusters.
 	MayCross func(*tuttiv1.JobSpec) error
+	// MayLinger reports whether a stage-in or an epilog of an unfinished job may be running.
+	MayLinger func(id uint64) bool
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error
 	// History has the host's finished jobs.
@@ -248,6 +251,9 @@ func (l *Lobby) Start() {
 		job, _ := l.host.Live(id)
 		l.awaitAll(id, job.Ticket.GetAfter())
 	}
+	for _, id := range l.census.heldInSeat {
+		l.timers.Set(new(timers.Timer), l.env.Now(), func() { l.Unfenced(id) })
+	}
 	l.census = census{}
 	l.countGrowth()
 	l.resumeSweeps()
@@ -270,9 +276,18 @@ func (l *Lobby) Requeued(id uint64) {
 
 // Unfenced is called when nothing is left of a lost attempt. A held task then gives up its seat.
 func (l *Lobby) Unfenced(id uint64) {
-	if job, ok := l.changeable(id); ok && !job.Fenced && job.Ticket.GetOutside() == heldInSeat {
+	if job, ok := l.changeable(id); ok && !job.Fenced && job.Ticket.GetOutside() == heldInSeat && !l.lingersInSeat(id) {
 		l.saveTries(id, job.Ticket)
 	}
+}
+
+// lingersInSeat is MayLinger for a held task, which is then looked at again.
+func (l *Lobby) lingersInSeat(id uint64) bool {
+	lingers := l.MayLinger(id)
+	if lingers {
+		l.timers.Set(new(timers.Timer), l.env.Now().Add(time.Second), func() { l.Unfenced(id) })
+	}
+	return lingers
 }
 
 // changeable returns a job that has not finished. Only such a one may be given to the methods

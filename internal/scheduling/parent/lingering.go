@@ -36,6 +36,12 @@ func (g *registry) lingering(w *workflow) (attempt uint32, groups []int32) {
 	return w.row.LingeringAttempt, w.row.Lingering
 }
 
+// mayLinger is the lobby's MayLinger.
+func (g *registry) mayLinger(id uint64) bool {
+	_, groups := g.lingering(g.live[id])
+	return len(groups) > 0
+}
+
 // lingersUntil returns when w stops waiting for an earlier attempt, if it hears no more.
 func (g *registry) lingersUntil(w *workflow) (until core.Time) {
 	for _, group := range w.row.Lingering {

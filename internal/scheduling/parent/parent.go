@@ -82,6 +82,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
 	g.env = g.partners.Env()
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
+	p.lobby.MayLinger = g.mayLinger
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
 	p.lobby.MayLast = p.mayLast
 	p.lobby.MayBeUrgent, p.lobby.MayBeTenant, g.reservations.tenants = g.mayBeUrgent, g.mayBeTenant, map[string]int32{}
