@@ -179,3 +179,19 @@ func TestKnownAStoppedJobsOtherNodeIsNotToldItsExitCode(t *testing.T) {
 	}
 	knownbug.Expect(t, "E36: an epilog's exit code", wrong)
 }
+
+func TestAnAgentsRestartRepeatsNoStageInOfAPieceThatIsStartingAgain(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"prolog": "echo prolog >> log"})
+	spec := withStageIn(s.spec(2, time.Hour, `[ $TUTTI_RESTARTS ] && exit
+		trap 'until [ -e go ]; do sleep 0.1; done; exit' TERM; $TUTTI run true; echo > up; sleep 600 & wait`), "echo prepare >> log")
+	spec.Grace = new(120.0)
+	id := s.submit(spec).Id
+	s.read("up")
+	other := s.nodesNow(id)[1]
+	s.typed(fmt.Sprint("tutti restart-piece ", id, "+0"))
+	time.Sleep(3 * time.Second) // Nothing tells when the other node's share has ended.
+	s.restartAgentOf(other)
+	s.touch("go")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantLog("prolog", "prolog", "prepare", "prepare")
+}

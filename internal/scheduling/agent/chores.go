@@ -30,6 +30,8 @@ type Chores interface {
 	Renew(chore *wire.Chore, fence int64)
 	// Owe notes an epilog that must be run for a node, whatever becomes of this agent.
 	Owe(epilog *wire.Chore)
+	// Waive drops that note, on a node that has no epilog.
+	Waive(node string)
 	// Owed returns those that earlier incarnations noted and did not see end, after any prologs of which that is true.
 	Owed() []*wire.Chore
 	// Unsaved returns, by node, the reasons for the failures that they saw and no scheduler has saved.
@@ -58,6 +60,7 @@ func (a *Agent) SetChores(chores Chores) {
 			a.setStep([]*node{n}, tidying)
 			a.run(a.beginTask(owed, []*node{n}, a.endProlog))
 		case owed.Kind == epilog:
+			n.noted = !chores.Has(epilog)
 			n.owed, n.after, n.end = owed.Job, owed.Job.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End)
 			if n.share == nil {
 				left = append(left, n)

@@ -65,8 +65,20 @@ func (a *Agent) leave(nodes []*node, job *wire.StartShare, end *wire.ShareState)
 	}
 	if end.GetRan() && (end.Killed || end.Outcome != Verdict(end.ExitCode) || late) && job.GetSetting() != nil {
 		a.keepFor(job, nodes)
+		a.noteKept(job, nodes, end)
 	} else {
 		a.dismiss(nodes)
+	}
+}
+
+// noteKept spares nodes a second prolog and stage-in, if their piece may start again there after a restart of this agent.
+func (a *Agent) noteKept(job *wire.StartShare, nodes []*node, end *wire.ShareState) {
+	mayStartAgain := end.Killed && (end.Outcome == wire.Outcome_OUTCOME_CANCELLED || end.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE)
+	for _, n := range nodes {
+		if mayStartAgain && a.chores != nil && !a.has(n, epilog) {
+			n.noted = true
+			a.chores.Owe(&wire.Chore{Kind: epilog, Node: n.name, Job: job, End: end})
+		}
 	}
 }
 
@@ -124,7 +136,10 @@ func (a *Agent) tidy(nodes []*node) {
 		}
 		job, end := alike[0].owed, alike[0].end
 		for _, n := range alike {
-			n.owed, n.end, n.trouble, n.failure = nil, nil, "", nil
+			if n.noted {
+				a.chores.Waive(n.name)
+			}
+			n.owed, n.end, n.trouble, n.failure, n.noted = nil, nil, "", nil, false
 		}
 		if job == nil || !a.has(alike[0], epilog) {
 			a.endEpilog(alike, "")

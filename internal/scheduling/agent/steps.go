@@ -50,6 +50,8 @@ type readiness struct {
 	task  *task
 	// owed is the job that it has been used for since its last epilog, or nil.
 	owed *wire.StartShare
+	// noted is set while a node that has no epilog is saved as owing one, so that the next incarnation knows it to be used.
+	noted bool
 	// end is how that job's share ended, and after its id from when its code begins until the epilog has ended.
 	end   *wire.ShareState
 	after uint64

@@ -153,6 +153,11 @@ func (c *Chores) Owe(epilog *wire.Chore) {
 	}, func() {})
 }
 
+// Waive implements agent.Chores.
+func (c *Chores) Waive(node string) {
+	c.inTurn(node, func(f folder) { _ = os.Remove(f.path(owedFile)) }, func() {}) // If it stays, the next agent is dismissed again.
+}
+
 // Unsaved implements agent.Chores.
 func (c *Chores) Unsaved() map[string]string { return c.unsaved }
 
