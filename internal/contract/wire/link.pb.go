@@ -906,7 +906,9 @@ type Part struct {
 	// AllPieces counts the workflow's, so that a restored parent can tell whether it has found them all.
 	AllPieces int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
 	// Deadline is the job's, for such a parent too.
-	Deadline      int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
+	Home          int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *Part) GetAllPieces() int32 {
 func (x *Part) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Part) GetHome() int32 {
+	if x != nil {
+		return x.Home
 	}
 	return 0
 }
@@ -4901,7 +4910,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x9b\x05\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xb0\x05\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4930,7 +4939,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"was_booked\x18\xc3\x03 \x01(\bR\twasBooked\x12\x1e\n" +
 	"\n" +
 	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
-	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\"f\n" +
+	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x13\n" +
+	"\x04home\x18\xea\x05 \x01(\x05R\x04home\"f\n" +
 	"\vSharedOrder\x12#\n" +
 	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
 	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\x12\x15\n" +

@@ -46,13 +46,17 @@ func (h *hold) outgrown() bool {
 	return slip > driftOf(spec) || slip < -driftOf(spec) && h.row.Phase == placed
 }
 
-// crowded reports whether a part must wait for one of the holds to go. Guests leave half of them to the site's own workflows.
+// crowded reports whether a part must wait for one of the holds to go. Guests leave half of them to the site's own workflows,
+// and no partner gets another once it has as many as are left to the others.
 func (b *book) crowded(spec *wire.Part) bool {
-	across := 0
+	left, its := maxHolds/2, 0
 	for _, h := range b.standing { //nolint:gocritic // a count
 		if crosses(h.row.Part) {
-			across++
+			left--
+		}
+		if spec.Home != 0 && h.row.Part.Home == spec.Home {
+			its++
 		}
 	}
-	return len(b.standing) >= maxHolds || crosses(spec) && across >= maxHolds/2
+	return len(b.standing) >= maxHolds || crosses(spec) && its >= left
 }

@@ -58,3 +58,16 @@ func TestGuestsLeaveHoldsForTheSitesOwnWorkflows(t *testing.T) {
 		t.Error("the last holds are not kept for the site's own")
 	}
 }
+
+func TestOnePartnerLeavesHoldsForTheOthers(t *testing.T) {
+	r, held := newRig(t), map[int32]int{}
+	for i := range uint64(maxHolds) {
+		part := guestOf(1000 * (i + 1))
+		if part.Home = 1 + int32(2*i/maxHolds); r.hold(part, float64(200*(i+1))) {
+			held[part.Home]++
+		}
+	}
+	if held[1] != 32 || held[2] != 16 {
+		t.Errorf("the partners have %v", held)
+	}
+}

@@ -100,7 +100,10 @@ func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victi
 			if !c.book.chargeForEmptying(o, payer) {
 				continue
 			}
-			if victim := c.book.find(o.run.ID.Job, o.run.ID.Attempt); victim != nil {
+			if victim := c.book.find(o.run.ID.Job, o.run.ID.Attempt); victim != nil && victim.Row.Payer == nil {
+				if far := o.run.FarNodes(); far > 0 {
+					c.book.countEmptied(0, float64(far)*o.forfeit(c.env.Now()), payer)
+				}
 				victim.Row.Payer = payer
 				c.book.save(victim)
 			}

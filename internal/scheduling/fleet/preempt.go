@@ -14,6 +14,9 @@ func (r *Run) Preemptible() bool { return r.row.GetTask().GetPreemptible() }
 // AllNodes counts those of all the pieces of a preemptible run's attempt.
 func (r *Run) AllNodes() int32 { return r.row.Task.AllNodes }
 
+// FarNodes counts those for which no other cluster can charge whoever preempts it.
+func (r *Run) FarNodes() int32 { return r.row.Task.FarNodes }
+
 // Grace is the longest that the run may take to stop.
 func (r *Run) Grace() time.Duration {
 	return jobspec.Grace(r.row.Task, wire.Outcome_OUTCOME_PREEMPTED, true)

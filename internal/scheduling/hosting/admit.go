@@ -54,7 +54,7 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 	}
 	part.Slack, part.Priority = min(part.Slack, int64(core.Slack)), l.granted(part.Priority, part.Evicts)
 	if l.cluster.Slurm != nil {
-		part.Order = cmp.Or(part.Order, &wire.SharedOrder{}) // A bridge bounds the holds of such parts.
+		part.Order, part.Home = cmp.Or(part.Order, &wire.SharedOrder{}), int32(l.number) // A bridge bounds the holds of such parts.
 	}
 	badLimit := func(limit int64) bool { return limit <= 0 || limit > part.Limit }
 	switch {
@@ -197,6 +197,7 @@ func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
 		task.Abroad, task.Home, task.HomeJob, task.Features = true, int32(g.number), g.row.HomeJob, part.Pieces[i].Features
 		task.Preemptible, task.AllNodes = task.Preemptible && !part.Evicts && !part.NoRequeue, max(task.AllNodes, part.Pieces[i].Nodes)
+		task.FarNodes = min(max(task.FarNodes, 0), int32(len(g.cluster.Nodes))) // A home's word may cost this site's users only so much.
 		task.OnNodeLoss, task.PrepareLimit = part.Pieces[i].OnNodeLoss, int64(core.DurationOf(part.Pieces[i].PrepareLimit))
 		if task.Script != nil {
 			task.Script.Guest = true

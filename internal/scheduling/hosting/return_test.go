@@ -1,6 +1,8 @@
 package hosting_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +62,27 @@ func TestOnlyTheSameSiteKeepsItsRevocationsUnderAnOldName(t *testing.T) {
 		r.call(r.parent, &tuttiv1.PartnersRequest{Name: "home", Change: &tuttiv1.PartnersRequest_Add{Add: &tuttiv1.PartnerCard{Authority: []byte(authority)}}})
 		if revoked := r.machines[0].env.Partners[0].Revoked; len(revoked) != want {
 			t.Errorf("the site %q has the revocations %v", authority, revoked)
+		}
+	}
+}
+
+func TestAnUrgentAccountPaysForItsVictimsNodesAtAnotherSite(t *testing.T) {
+	for _, atHome := range []bool{true, false} {
+		p, victim := newPair(t), workflow(500, here(4), there(4))
+		r := map[bool]*rig{true: p.home, false: p.host}[atHome]
+		*r = *rigOf(t, strings.Replace(siteFile, `"rich"`, `"rich"`+"\nurgent_node_hours = 100", 1), 100)
+		p.reconnect()
+		p.wait(time.Second)
+		victim.Preemptible = true
+		p.submit(victim)
+		p.wait(90 * time.Second)
+		urgent := workflow(1, here(1))
+		urgent.User, urgent.Account, urgent.Urgent = "olga", "rich", true
+		r.call(r.parent, &tuttiv1.SubmitRequest{Spec: urgent})
+		p.wait(20 * time.Second)
+		standings := r.call(r.child, &tuttiv1.ShareRequest{User: "olga"}).(*tuttiv1.ShareResponse).Standings
+		if !slices.ContainsFunc(standings, func(s *tuttiv1.Standing) bool { return s.User == "olga" && s.Usage > 8*90 && s.Usage < 8*120 }) {
+			t.Errorf("for 8 nodes that ran for 100 s, the standings are %v", standings)
 		}
 	}
 }

@@ -24,8 +24,12 @@ func Preemptible(spec *tuttiv1.JobSpec, t *rows.Ticket) bool {
 // markPreemptible completes the task of one of a job's pieces.
 func markPreemptible(task *wire.Task, spec *tuttiv1.JobSpec, t *rows.Ticket) *wire.Task {
 	if task.Preemptible = Preemptible(spec, t); task.Preemptible {
+		own := spec.Pieces[task.Piece]
 		for _, piece := range spec.Pieces {
 			task.AllNodes += piece.Nodes
+			if piece.Cluster != own.Cluster && (jobspec.Remote(piece) || jobspec.Remote(own)) {
+				task.FarNodes += piece.Nodes
+			}
 		}
 	}
 	return task
