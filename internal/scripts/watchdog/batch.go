@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"syscall"
+	"time"
 
 	"tutti/internal/contract/wire"
 )
@@ -19,6 +20,19 @@ func (w *watchdog) heedSignal() {
 	} else {
 		w.hurry(shutDown)
 	}
+}
+
+// blameAfterSlurmsTurn is for a script that has failed. Slurm signals a job's processes one by one, so if
+// some are left to have a grace, the watchdog first waits a moment for its own signal.
+func (w *watchdog) blameAfterSlurmsTurn() {
+	const turn, pause = 2 * time.Second, 10 * time.Millisecond
+	exited := Now()
+	cutoff, _ := w.cutoff()
+	for Now() < min(exited.Add(turn), w.fence.At, cutoff) && len(glimpse()) > 0 && !w.wasTold() {
+		time.Sleep(pause)
+	}
+	w.blame(wire.Outcome_OUTCOME_FAILED, "")
+	w.state.Stopped = int64(exited)
 }
 
 // terminate gives the script's processes their one SIGTERM.

@@ -59,6 +59,9 @@ func (w *watchdog) judgeExit() {
 	if seen.Opens != 0 && core.Time(seen.Opens) > w.latestLimit().Add(jobspec.Simultaneous) {
 		verdict = wire.Outcome_OUTCOME_TIMEOUT
 	}
+	if verdict == wire.Outcome_OUTCOME_FAILED && w.inSlurmJob() {
+		w.blameAfterSlurmsTurn()
+	}
 	w.blame(verdict, "")
 	if seen.Closes != 0 {
 		w.state.Stopped = seen.Closes
