@@ -5,6 +5,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -190,4 +192,26 @@ func TestBridgeLetsAQOSPassItsPartitionsLimits(t *testing.T) {
 	check(t, s.kill(ash, trace.AllReplicas)()) // The bridge reads Slurm's settings afresh.
 	s.finish(s.submit(s.charged("true", 2, "", "brief", "normal")).Id, tuttiv1.State_STATE_FAILED)
 	s.finish(s.submit(s.charged("true", 2, "", "brief", "long")).Id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeNeedsNoPilotForAListenerThatIsLate(t *testing.T) {
+	home, coast, s := newBridgedHost(t)
+	spec := home.across(coast, "echo ${TUTTI_LEADS%,*}:$TUTTI_PORT > address; sleep 600", "#!/bin/bash\nhead -c 1000000 /dev/zero > /dev/tcp/${TUTTI_LEADS%,*}/$TUTTI_PORT; echo > sent")
+	spec.Limit = 300
+	home.submit(spec)
+	coast.read("sent")
+	s.within("freeing the nodes", time.Now(), s.nothingLeft(), time.Minute)
+	heard := make(chan string, 1)
+	serveAll(t, must(net.Listen("tcp", home.read("address")))(t), func(conn net.Conn) { heard <- fmt.Sprint(io.Copy(io.Discard, conn)) })
+	home.eventually("the message", func() bool { return len(heard) > 0 })
+	home.sh.shows(<-heard, "^1000000 <nil>$")
+}
+
+func TestBridgeBlamesNoScriptThatIsSignalledJustBeforeItsWatchdog(t *testing.T) {
+	s := newBridgedSite(t, true)
+	const script = "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n(while kill -0 $$; do :; done; sleep 0.1; kill $PPID) &\nkill $$"
+	job := s.await(s.submit(s.workflow(script, "sleep 10")).Id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 })
+	if job.Attempt == 1 {
+		t.Errorf("it is %v", job.Summary)
+	}
 }

@@ -119,7 +119,9 @@ func (e *End) deliver(s *session, stream *yamux.Stream) {
 	defer e.places.Release(1)
 	ctx, cancel := context.WithTimeout(e.running, earliness)
 	defer cancel()
-	arrived := bufio.NewReader(arrivals{stream})
+	received, free := e.receive(s, stream)
+	defer free()
+	arrived := bufio.NewReader(received)
 	// A caller that has sent all and gone is still heard. A stream that was cut short has nothing to read.
 	broken := func() bool {
 		_, err := arrived.Peek(1)

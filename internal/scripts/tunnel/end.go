@@ -47,6 +47,7 @@ type End struct {
 	running, life  context.Context
 	stop, finish   context.CancelFunc
 	places, memory *semaphore.Weighted
+	keeping        *semaphore.Weighted
 
 	completed atomic.Bool
 	// mouths counts the ports that may still have connections to take.
@@ -64,7 +65,7 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 	e := &End{
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous, limit: time.Duration(task.Limit),
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
-		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth),
+		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth), keeping: semaphore.NewWeighted(mostKept),
 		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
 	}
 	if e.job == 0 {

@@ -84,7 +84,9 @@ func (m *mouth) carry(conn *net.TCPConn) {
 	} else if stream, err := s.(*session).OpenStream(m.life); err != nil {
 		reset(conn)
 	} else {
-		m.join(conn, stream, arrivals{stream})
+		arrived, free := m.receive(s.(*session), stream)
+		defer free()
+		m.join(conn, stream, arrived)
 	}
 }
 

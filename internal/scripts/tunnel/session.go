@@ -28,6 +28,8 @@ const (
 type session struct {
 	*yamux.Session
 	line *line
+	// farScript ends with the script at the other end.
+	farScript context.Context
 }
 
 // newSession calls cut when the session ends.
@@ -37,10 +39,14 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	config.AcceptBacklog, config.MaxIncomingStreams, config.MaxStreamWindowSize = mostConnections, 2*mostConnections, widestWindow
 	config.ReadBufSize = 0 // The line decides when the next frame is read.
 	if calling {
-		begin, config.MaxIncomingStreams = yamux.Client, 0 // Nobody would read them.
+		begin, config.MaxIncomingStreams = yamux.Client, 1 // Nobody would read any but the one for ends.
 	}
 	s := &session{line: &line{Conn: conn}}
 	open, shut := context.WithCancel(context.Background())
+	unread := &growth{}
+	unread.waiting, unread.settle = context.WithCancel(open)
+	s.line.newest.Store(unread)
+	defer unread.settle()
 	s.Session, _ = begin(s.line, config, func() (yamux.MemoryManager, error) { // The configuration is sound.
 		g := &growth{budget: e.memory}
 		if g.waiting, g.settle = context.WithCancel(open); !calling {
@@ -48,6 +54,7 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 		}
 		return g, nil
 	})
+	e.exchangeEnds(s, calling)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.sessions[s] = true
@@ -153,17 +160,6 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream, arrived io.Reader) {
 	_ = stream.Reset()     // It does nothing to one that both sides have closed.
 	_ = conn.SetLinger(-1) // It fails if it has been reset.
 	conn.Close()
-}
-
-// arrivals reads a stream to its end though its session has closed. Yamux would fail once it could not renew the window.
-type arrivals struct{ stream *yamux.Stream }
-
-func (a arrivals) Read(data []byte) (int, error) {
-	n, err := a.stream.Read(data)
-	if n > 0 {
-		return n, nil
-	}
-	return 0, err
 }
 
 // A socket tells its reader of every reset. The kernel tells only the first call, and if that is a write, reads find a clean end.

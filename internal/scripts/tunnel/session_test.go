@@ -70,7 +70,7 @@ func TestAnEndClosesOnlyOnceTheFarOneHasEverything(t *testing.T) {
 	time.Sleep(300 * time.Millisecond)
 	var streams []io.Reader
 	for stream, err := s.accept(); err == nil; stream, err = s.accept() {
-		streams = append(streams, arrivals{stream})
+		streams = append(streams, &arrivals{stream: stream})
 	}
 	<-closed
 	if n, err := io.Copy(io.Discard, io.MultiReader(streams...)); n != connections*size || err != nil {
