@@ -22,5 +22,5 @@ The first version left out the count of false starts, so an adopted job could sh
 
 - A start that was told to stop. Nothing says whether for a cancel or a restart, so its job stays held.
 - One on a machine that has rebooted, whose times mean nothing.
-- A node that replaced another in a run that the backup has, with the script running on. The run replaces the lost node again.
+- A node that replaced another in a run that the backup has, with the script running on. [It now is](bugs/bug-T11-11-restore-kills-a-recruit.md).
 - Pieces of workflows, which the parent takes for lost, and jobs that the backup lacks.

@@ -1,9 +1,13 @@
 package scenarios
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -39,4 +43,54 @@ func TestARestoredClusterAdoptsAJobThatAwaitsAReplacement(t *testing.T) {
 	}
 	s.RunUntil(215)
 	s.wantFate("short", tuttiv1.State_STATE_COMPLETED, "")
+}
+
+func TestARestoredClusterKeepsANodeThatHasReplacedAnotherSince(t *testing.T) {
+	for name, downFor := range map[string]float64{"the lost node is back": 5, "it is still down": 500} {
+		t.Run(name, func(t *testing.T) {
+			s := replicated(t)
+			wide := job("wide", "ann", 200, on("a", 4))
+			wide.Pieces[0].OnNodeLoss = trace.Replace
+			s.send(1, wide)
+			s.restore("a", 5, 30, 35)
+			s.send(10, nodeDown("a4", downFor))
+			s.send(50, fault(trace.Kill, "a", trace.Leader, 5))
+			s.RunUntil(28)
+			before := s.get("wide").Summary.Nodes[0]
+			s.RunUntil(80)
+			job := s.wantFate("wide", tuttiv1.State_STATE_RUNNING, "")
+			if history := fmt.Sprint(job.History); job.Summary.Nodes[0] != before || strings.Contains(history, "replaced") || s.status("a").Classes[0].Busy != 4 {
+				t.Errorf("it was on %s, and is now %v", before, job)
+			}
+			s.RunUntil(215)
+			s.wantFate("wide", tuttiv1.State_STATE_COMPLETED, "")
+		})
+	}
+}
+
+func TestARebuiltWorkflowThatCannotStartAgainIsNotRequeued(t *testing.T) {
+	s := replicated(t)
+	ranged := job("ranged", "ann", 100, on("a", 1))
+	ranged.Pieces[0].MaxNodes = 2
+	s.restore(parent, 5, 20, 25)
+	s.send(10, ranged)
+	s.RunUntil(40)
+	if _, err := sim.Ask[*tuttiv1.UpdateResponse](s.Sim, core.ParentGroup, &tuttiv1.UpdateRequest{Id: s.Number("ranged"), Requeue: true}); err == nil {
+		t.Error("it was requeued")
+	}
+	s.RunUntil(120)
+	s.wantFate("ranged", tuttiv1.State_STATE_COMPLETED, "")
+}
+
+func TestARestoredWorkflowWhoseWorkExitedWithZeroIsSetApart(t *testing.T) {
+	s := replicated(t)
+	line := job("w", "ann", 30, on("a", 1), on("b", 8))
+	line.Pieces[1].Service = true
+	s.send(0, line)
+	s.restore(parent, 5, 20, 45)
+	s.send(25, nodeDown("b1", 5))
+	s.RunUntil(90)
+	if job := s.get("w").Summary; job.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t.Errorf("it would be released with all the others: %v", job)
+	}
 }

@@ -67,6 +67,9 @@ func (c *Child) mend() {
 		if o.run.Wants() == 0 || c.fleet.StagesAstray(o.run.ID.Job) {
 			continue
 		}
+		if c.lobby.HasFence() && !c.fleet.Settled() {
+			break // An agent may yet tell of a recruit that the backup lacks.
+		}
 		need := plan.Need{Nodes: o.run.Wants(), Classes: c.cluster.Matching(o.piece)}
 		undo := c.planner.AsTenant(o.run.ID.Job)
 		take := c.planner.RoomForRun(need, o.priority(), int64(o.until), c.fleet.Free())

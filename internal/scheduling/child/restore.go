@@ -128,6 +128,9 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 	if greets && c.fleet.Relocates(agent, m.Greeting) {
 		c.followMachinesSoon()
 	}
+	if greets && c.lobby.HasFence() {
+		c.fleet.AdoptRecruits(agent, m)
+	}
 	found := c.fleet.Gather(&c.finds.Finds, agent, m, c.seeks)
 	for _, id := range found {
 		c.noteFind(id)

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -86,5 +87,31 @@ func TestABackupHasTheMachinesEvenFromALeaderThatHasHeardNoneOrIsBehindAFence(t 
 	r.until(2)
 	if r.lobby.HasFence() {
 		t.Error("the fence stands, though every machine has been heard")
+	}
+}
+
+func TestThousandsOfJobsAreAdoptedInSeconds(t *testing.T) {
+	const jobs = 4000
+	r := rigOf(t, fmt.Sprintf("name = 'rig'\n[[cluster]]\nname = 'a'\nnodes_per_agent = %[1]d\nnodes = [{names = 'a[1-%[1]d]', cpus = 1, memory = '1G'}]\n", jobs))
+	array := spec("u", 1, 1000, 1000)
+	array.Held, array.Array = true, &tuttiv1.Array{Indices: fmt.Sprint("1-", jobs)}
+	id := r.submit(array)
+	backup := map[core.Key]proto.Message{}
+	for key, row := range r.host.Rows {
+		backup[key] = proto.Clone(row)
+	}
+	timeToFill := func(by float64, do func()) time.Duration {
+		begun := time.Now()
+		do()
+		if r.until(by); r.fleet.Busy()[0] != jobs {
+			t.Fatalf("at %g s, %d jobs run", by, r.fleet.Busy()[0])
+		}
+		return time.Since(begun)
+	}
+	starting := timeToFill(10, func() { call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)}) })
+	r.host.Rows = backup
+	// The slack is for a busy machine. A cubic walk takes minutes.
+	if adopting := timeToFill(20, func() { r.lead(r.site) }); adopting > 20*starting+30*time.Second {
+		t.Errorf("starting them took %v, and adopting them %v", starting, adopting)
 	}
 }

@@ -27,6 +27,7 @@ func (f *Fleet) Supersede(r *Run, by *Find) {
 	if !r.decided() {
 		r.row.Stop = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(f.env.Now()), Ordered: true}
 	}
+	f.discount(r)
 	r.superseded = true
 	f.judge(r)
 	f.stopShares(r)

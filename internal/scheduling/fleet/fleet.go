@@ -60,6 +60,7 @@ type Fleet struct {
 	agents  []peer             // by number, less one
 	runs    map[RunID]*Run
 	shares  map[uint64]*share
+	runsOf  map[uint64]int32   // by job, how many runs it has that are not superseded
 	strayOn map[uint64][]*peer // by job, the agents that have had a stray of it going
 	taken   []int32            // by class, the nodes of the shares that are counted
 
@@ -115,7 +116,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
 		unsaved: map[string][]int32{},
-		strayOn: map[uint64][]*peer{},
+		strayOn: map[uint64][]*peer{}, runsOf: map[uint64]int32{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),

@@ -202,21 +202,39 @@ func (f *Fleet) killStray(p *peer, id uint64) {
 // KillStrays is for a job that has finished, or a workflow that waits and whose next run may be on other clusters.
 func (f *Fleet) KillStrays(job uint64) {
 	for _, p := range f.strayOn[job] {
-		for _, id := range slices.Sorted(maps.Keys(p.strays)) {
-			if p.strays[id].job == job && p.lost[id] == nil {
-				f.killStray(p, id)
-			}
+		for _, id := range p.straysOf(job) {
+			f.killStray(p, id)
 		}
 	}
 }
 
-func (f *Fleet) hasRun(job uint64) bool {
-	for id, r := range f.runs { //nolint:gocritic // any will do
-		if id.Job == job && !r.superseded {
-			return true
+// straysOf returns a job's in order, but for those that were written off.
+func (p *peer) straysOf(job uint64) (ids []uint64) {
+	for id, s := range p.strays { //nolint:gocritic // sorted below
+		if s.job == job && p.lost[id] == nil {
+			ids = append(ids, id)
 		}
 	}
-	return false
+	slices.Sort(ids)
+	return ids
+}
+
+func (f *Fleet) hasRun(job uint64) bool { return f.runsOf[job] > 0 }
+
+func (f *Fleet) addRun(r *Run) {
+	f.discount(f.runs[r.ID])
+	f.runs[r.ID] = r
+	f.runsOf[r.ID.Job]++
+}
+
+// discount comes before a run, which may be nil, is superseded or leaves the ledger.
+func (f *Fleet) discount(r *Run) {
+	if r == nil || r.superseded || f.runs[r.ID] != r {
+		return
+	}
+	if f.runsOf[r.ID.Job]--; f.runsOf[r.ID.Job] == 0 {
+		delete(f.runsOf, r.ID.Job)
+	}
 }
 
 func (f *Fleet) dropStray(p *peer, id uint64) {

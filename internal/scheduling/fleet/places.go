@@ -47,13 +47,14 @@ func (f *Fleet) announce(r *Run) {
 		return
 	}
 	r.stale = false
+	f.seatRejoined(r)
 	was := r.Status
 	if slices.ContainsFunc(r.shares, (*share).member) {
 		f.name(r, f.revise(r))
 	}
 	f.noteAwaited(r)
 	if is := r.Status; is.Nodes != was.Nodes || is.Lead != was.Lead {
-		is.Changes.Version = was.Changes.Version + 1
+		is.Changes.Version = r.versionAfter(was.Changes.Version)
 	}
 	f.sendRoster(r)
 	f.sendPlaces(r)
@@ -65,7 +66,7 @@ func (f *Fleet) noteAwaited(r *Run) {
 		r.Status.Ready, r.Status.LastWords = false, ""
 	}
 	if awaits != changes.Awaits {
-		changes.Awaits, changes.Version = awaits, changes.Version+1
+		changes.Awaits, changes.Version = awaits, r.versionAfter(changes.Version)
 	}
 	if awaits == "" {
 		changes.FeltUntil = min(changes.FeltUntil, int64(f.env.Now().Add(feltFor)))

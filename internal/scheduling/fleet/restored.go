@@ -51,7 +51,7 @@ func (f *Fleet) refuseRestart(r *Run) {
 
 // HasStrays reports whether KillStrays would find any of a job's.
 func (f *Fleet) HasStrays(job uint64) bool {
-	return slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.forgotten(func(other uint64) bool { return other == job })) > 0 })
+	return slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.straysOf(job)) > 0 })
 }
 
 // Outgrown returns the run of a share whose agent enforces a longer limit than the ledger has, and that limit. Otherwise it returns nil.
@@ -86,11 +86,12 @@ func (f *Fleet) GiveWay(find *Find) {
 	f.finish()
 }
 
-// unknownNode stands in the vacancy of a node that an adopted run had lost.
-const unknownNode = -1
+// unknownNode stands in the vacancy of a node that an adopted run had lost. An adopted recruit replaces nextLostNode
+// until its run has a vacancy.
+const unknownNode, nextLostNode = -1, -2
 
 func (f *Fleet) lostName(node int32) string {
-	if node == unknownNode {
+	if node == unknownNode || node == nextLostNode {
 		return "a lost node"
 	}
 	return f.cluster.Nodes[node].Name
@@ -109,4 +110,69 @@ func (f *Fleet) adoptVacancies(r *Run, missing int32) {
 		r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: unknownNode, Due: int64(now.Add(mendPatience))})
 	}
 	f.announceSoon(r)
+}
+
+// AdoptRecruits comes before Receive takes an inventory. It enters the shares that have joined the backup's runs since.
+func (f *Fleet) AdoptRecruits(agent int, inventory *wire.FromAgent) {
+	p := &f.agents[agent-1]
+	for _, state := range inventory.Shares {
+		if !state.Origin.GetRecruit() || !f.lacks(p, state) {
+			continue
+		}
+		if r, found := f.runs[RunID{Job: state.Job, Attempt: state.Origin.Attempt}], (&foundShare{p, state}); r != nil && f.mayRejoin(r, found) {
+			f.rejoin(r, found)
+		}
+	}
+}
+
+// mayRejoin reports whether a recruit is at work beside the run's present script, and the run may have lost a node for it.
+func (f *Fleet) mayRejoin(r *Run, found *foundShare) bool {
+	state := found.state
+	atWork := state.Ran && state.Phase == wire.ShareState_PHASE_RUNNING && state.Stopped == 0 && state.FrozenAt == 0 && !state.Killed
+	taken := func(n int32) bool { return f.pool.nodes[n].share != nil }
+	unheard := func(s *share) bool { return s.member() && (s.agent.state != present || s.agent == found.agent) }
+	return atWork && r.replaces() && !r.over() && r.row.RestartBy == 0 && r.row.ScriptRestarts == state.Origin.Restarts &&
+		!slices.ContainsFunc(state.Nodes, taken) && (len(r.openVacancies()) > 0 || slices.ContainsFunc(r.shares, unheard))
+}
+
+func (f *Fleet) rejoin(r *Run, found *foundShare) {
+	state, start := found.state, r.row.Start+int64(found.lateBy())
+	s := f.enrol(r, &rows.FleetShare{
+		Id: state.Share, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: state.Nodes, Window: state.Origin.Window,
+		Started: true, Recruit: &rows.FleetRecruit{Start: start, Replaces: new(int32(nextLostNode))},
+	})
+	f.setArmed(s, true)
+	if r.row.Scripted {
+		s.row.Recruit.Lag = max(0, start-max(r.row.Start, r.Status.Started, r.row.ScriptBegan))
+		r.row.Nodes += int32(len(s.row.Nodes))
+		r.row.Lags += s.lagSeconds()
+	}
+	f.tellOf(r, f.env.Now(), "was found on "+f.hostList(s.row.Nodes)+" too, after a restore")
+	f.saveShare(s)
+	f.save(r)
+	f.announceSoon(r)
+	f.notify(r)
+}
+
+// seatRejoined gives those recruits the run's open vacancies.
+func (f *Fleet) seatRejoined(r *Run) {
+	for _, s := range r.shares {
+		if s.row.Recruit.GetReplaces() != nextLostNode || s.hasLeft() {
+			continue
+		}
+		if open := r.openVacancies(); len(open) > 0 {
+			s.row.Recruit.Replaces = new(open[0].Node)
+			r.row.Vacancies = slices.DeleteFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v == open[0] })
+			f.saveShare(s)
+			f.save(r)
+		}
+	}
+}
+
+// versionAfter returns the next of a run's versions. Like its signals' numbers, that passes any that a restore has lost.
+func (r *Run) versionAfter(last uint32) uint32 {
+	if skipped := r.row.Signals.GetCount(); skipped >= signalsAtOnce {
+		return max(last+1, skipped)
+	}
+	return last + 1
 }

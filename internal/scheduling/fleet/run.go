@@ -242,6 +242,7 @@ func (f *Fleet) dropScript(r *Run) {
 
 func (f *Fleet) dropIfDone(r *Run) {
 	if r.row.Forgotten && r.Status.Unheard == "" && r.size() == 0 {
+		f.discount(f.runs[r.ID])
 		delete(f.runs, r.ID)
 		f.env.Delete(r.ID.key(runTable))
 		f.dropHearing()
@@ -287,10 +288,8 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
 	}
-	f.runs[id] = r
-	for _, p := range f.strayOn[id.Job] {
-		f.killDoubles(p)
-	}
+	f.addRun(r)
+	f.KillStrays(id.Job)
 	delete(f.strayOn, id.Job)
 	return r
 }

@@ -54,16 +54,22 @@ type Verdict struct {
 	Attempt uint32
 	// Why is the reason for Fails and InDoubt.
 	Why string
+	// Exited is the last attempt in doubt whose scripts are known to have exited with 0, even if it is waived, or zero.
+	Exited uint32
 }
 
 // Decide gives the verdict on a job from its attempts, oldest first. One may be left out unless it [Matters].
 func Decide(noRequeue bool, attempts ...Attempt) (verdict Verdict) {
 	for _, a := range attempts {
-		switch fate, why := a.fate(noRequeue); {
+		fate, why := a.fate(noRequeue)
+		if fate == InDoubt && !slices.ContainsFunc(a.results(), func(run *wire.RunStatus) bool { return !ExitedWithZero(run) }) {
+			verdict.Exited = a.Number
+		}
+		switch {
 		case fate == Stands:
 			return Verdict{Fate: Stands, Attempt: a.Number}
 		case fate != RunsAgain && !a.Waived:
-			verdict = Verdict{fate, a.Number, why}
+			verdict = Verdict{fate, a.Number, why, verdict.Exited}
 		}
 	}
 	return verdict

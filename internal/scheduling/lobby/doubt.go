@@ -24,6 +24,10 @@ func Waived(t *rows.Ticket, attempt uint32) bool {
 func (l *Lobby) Follow(id uint64, v jobspec.Verdict) {
 	job, _ := l.host.Live(id)
 	switch t := job.Ticket; {
+	case t.GetRestored() == heldAfterRestore && v.Exited >= max(1, t.Doubted):
+		t = revised(t)
+		SetApart(t, "it has exited with 0 since the backup that was restored, though not all of it ended soundly")
+		l.host.SetTicket(id, t)
 	case t.GetRestored() != 0 || untold(t) && t.Doubted == 0:
 	case v.Fate == jobspec.InDoubt:
 		if t.GetDoubted() != v.Attempt || t.GetLastTry() != v.Why {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -153,5 +154,17 @@ func (p *Parent) archiveLacked(id uint64, spec *tuttiv1.JobSpec, submitted core.
 
 // cannotStart reports whether w was pieced together, and nothing but that keeps it from another attempt.
 func (p *Parent) cannotStart(w *workflow) bool {
-	return p.search != nil && p.search.survivors[w.id] != nil && p.search.survivors[w.id].row.PiecedTogether && w.eligible()
+	return p.piecedTogether(w.id) && w.eligible()
+}
+
+func (p *Parent) piecedTogether(id uint64) bool {
+	return p.search != nil && p.search.survivors[id] != nil && p.search.survivors[id].row.PiecedTogether
+}
+
+// checkWhole refuses to requeue such a workflow.
+func (p *Parent) checkWhole(request *tuttiv1.UpdateRequest) error {
+	if request.Requeue && p.live[request.Id] != nil && p.piecedTogether(request.Id) {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d could not start again, since %s, so it was not requeued", request.Id, submissionLost)
+	}
+	return nil
 }

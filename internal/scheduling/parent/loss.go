@@ -57,6 +57,9 @@ func (r *runner) noteLoss(w *workflow, chargedUntil core.Time) {
 // needs reports whether word of a loss may yet come, or it may decide its workflow's fate.
 func (r *runner) needs(loss *rows.ParentLoss) bool {
 	w := r.live[loss.Job]
+	if w != nil && w.row.Ticket.GetRestored() != 0 && jobspec.Decide(w.spec.NoRequeue, r.attemptOf(w, loss)).Exited != 0 {
+		return true
+	}
 	return slices.ContainsFunc(loss.Runs, unheard) || w != nil && jobspec.Matters(w.spec.NoRequeue, r.attemptOf(w, loss))
 }
 
