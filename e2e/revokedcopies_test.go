@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"tutti/internal/contract/knownbug"
 )
 
 func TestRevokingAnUnknownNameFailsWithNoListOfHolders(t *testing.T) {
@@ -37,4 +40,22 @@ func TestAgentsKeepARevocationThatEveryReplicaHasLost(t *testing.T) {
 	sh.run(0, "restore", "site.zip")
 	sh.run(0, "up")
 	s.refusedEverywhere(filepath.Join(sh.home, "ann.pem"))
+}
+
+func TestKnownARestoreForgetsARevocationThatNoProcessInReachHas(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "ann")
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "revoke", "ann")
+	sh.run(0, "down")
+	for _, lost := range []string{"revoked.json", "processes"} {
+		check(t, os.RemoveAll(filepath.Join(string(s.Folder), lost)))
+	}
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	var wrong error
+	if sh.command("queue", "--credential", "ann.pem").Run() == nil {
+		wrong = errors.New("her credential works again")
+	}
+	knownbug.Expect(t, "E55", wrong)
 }

@@ -94,3 +94,15 @@ func TestARestoredWorkflowWhoseWorkExitedWithZeroIsSetApart(t *testing.T) {
 		t.Errorf("it would be released with all the others: %v", job)
 	}
 }
+
+func TestAWorkflowExpiresOnceARestoredClusterHasForgottenItsSilentPiece(t *testing.T) {
+	s := keeping(t)
+	s.restore("a", 5, 15*minute, 15*minute+5)
+	s.send(10, job("w", "ann", 500, on("a", 1), on("b", 1)))
+	s.RunUntil(15)
+	s.silence(trace.Isolate, "a[1-3]", 15*minute)
+	s.RunUntil(20)
+	ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("w")})
+	s.wantExpired(14*minute, false, "w")
+	s.wantExpired(30*minute, true, "w")
+}

@@ -10,4 +10,4 @@
 
 **Still open.** On separate machines the credential works until the first agent has connected, and a site of Slurm clusters has no agent. Replicas that have heard no survivor hold exactly what they would if nobody had been revoked.
 
-**Test.** `TestAgentsKeepARevocationThatEveryReplicaHasLost`.
+**Test.** `TestAgentsKeepARevocationThatEveryReplicaHasLost`. `TestKnownARestoreForgetsARevocationThatNoProcessInReachHas` is expected to fail.

@@ -47,6 +47,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	p.running.reconcileLosses(l, inventory)
 	p.running.reconcileDying(l, inventory)
 	p.running.reconcileLingering(l, inventory)
+	if inventory.RestoredAlone {
+		p.askForLateWord(l)
+	}
 	p.lobby.Connected(l.cluster.Group)
 	p.agreeing.repeatProbes(l)
 	p.unpark()

@@ -1,0 +1,11 @@
+# Bug E27: clocks that are wrong alike by under a day are believed
+
+**Found by** a reviewer, which is a model, among the project's admitted limits.
+
+**How it showed.** After a power cut with no time server, a job starts as early as all the clocks are fast.
+
+**Cause.** Nothing else says how long the power was off.
+
+**Fix.** None. Clocks that are an hour fast after a short cut read the same as right ones after a cut an hour longer. The first site must wait for an admin, and the second must return by itself. [The version that always waited](../vouching-for-clocks.md#with-no-time-server) left every such site dead after each cut.
+
+**Test.** `TestKnownClocksThatAreWrongAlikeAreBelieved` is expected to fail.

@@ -1,0 +1,11 @@
+# Bug E32: an edit of `half_life` in an upgrade from formats 1 to 4 counts backwards
+
+**Found by** a reviewer, which is a model, among the project's admitted limits.
+
+**How it showed.** By reading. Usage that had decayed comes back.
+
+**Cause.** Those rows have an amount and a date, and the site file was edited in place.
+
+**Fix.** None. The old value is on no disk, so the folder equals that of a site which always had the new one. The file's date proves nothing, since any copy or other edit changes it.
+
+**Test.** `TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards` is expected to fail.
