@@ -12,7 +12,7 @@ import (
 // showIfFailed prints a failed test's jobs and logs, since its folders go with it and its timing may not come again.
 // The site may be broken, so what cannot be read is left out.
 func (s *site) showIfFailed(admin *client.Client) {
-	const mostJobs, mostLines = 10, 25
+	const mostJobs, mostLines = 10, 10
 	if !s.Failed() {
 		return
 	}

@@ -136,7 +136,7 @@ var bugs = []bug{
 	{"services: an agent that returns gets no cue", "scheduling/fleet/inventory.go", "f.sendCues(s)", ""},
 	{"services: a late loss counts", "scheduling/parent/services.go", "return jobspec.Cause(last, v.end()) == 0", "return false"},
 	{"services: a cancelled piece stops the rest", "scheduling/parent/verdict.go", " && !wasCancelled(v.run)", ""},
-	{"outliving: a recruit awaits no fence", "scheduling/fleet/recruit.go", "return s.row.Fence != 0 })", "return false })"},
+	{"outliving: a recruit awaits no fence", "scheduling/fleet/recruitstage.go", "return s.row.Fence != 0 })", "return false })"},
 	{"outliving: a recruit takes a held node", "scheduling/planner/forruns.go", "room := lesser(p.base.Free(now, until, nil), idle)", "room := idle"},
 	{"outliving: a lost node is free", "scheduling/fleet/charge.go", "return row.FormerSeconds + row.NodeSeconds", "return row.NodeSeconds"},
 	{"outliving: a loss ends the attempt", "scheduling/fleet/outlive.go", "case f.dispensable(s):", "case false:"},

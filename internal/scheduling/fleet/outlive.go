@@ -235,6 +235,9 @@ func (f *Fleet) hearLeft(s *share, state *wire.ShareState) {
 		if len(first) > len(s.row.Nodes) && int64(f.stopTime(s, state)) >= s.row.GivenUp {
 			detail := "the agent of " + f.hostList(s.row.Nodes) + " fell silent"
 			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: s.row.GivenUp, Detail: detail})
+		} else if r.stagesRecruits() && s.row.Fence == 0 {
+			before := int64(f.stopTime(s, state).Add(-2 * jobspec.Simultaneous))
+			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: before, Detail: "a replacement's stage-in may have undone its work"})
 		}
 		f.noteStop(s, state)
 		f.judge(r)

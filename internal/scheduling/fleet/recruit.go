@@ -111,6 +111,8 @@ func (s *share) enrolRecruit() {
 
 // hearRecruit takes what an agent says of one, ahead of all else.
 func (f *Fleet) hearRecruit(s *share, state *wire.ShareState) {
+	f.chargeStageIn(s, false)
+	f.hearFailedStageIn(s, state)
 	switch r := s.run; {
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED && s.waits() && s.asked != 0:
 		s.port = state.Port
@@ -164,6 +166,8 @@ func (f *Fleet) mend(r *Run) core.Time {
 	wants := int32(len(r.openVacancies()))
 	if f.env.Now() < r.recruitAt {
 		wants, next = 0, min(next, r.recruitAt)
+	} else if r.stagesRecruits() && r.fenced() {
+		wants = 0
 	}
 	if wants != r.wants {
 		r.wants = wants
@@ -238,6 +242,7 @@ func (f *Fleet) dropSilentRecruits(r *Run) core.Time {
 }
 
 func (f *Fleet) dismiss(s *share) {
+	f.chargeStageIn(s, false)
 	f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, false)
 	f.retire(s)
 }
@@ -247,7 +252,7 @@ func (f *Fleet) dueRecruits(r *Run) (due []*share) {
 	now := f.env.Now()
 	leaseEnds := core.Time(r.row.Start + r.leaseToGive())
 	if !r.mending() || now >= r.workEnds() || r.leased() && now.Add(core.StartDeadline) >= leaseEnds ||
-		slices.ContainsFunc(r.shares, (*share).hasLeft) || slices.ContainsFunc(r.lost, func(s *share) bool { return s.row.Fence != 0 }) {
+		slices.ContainsFunc(r.shares, (*share).hasLeft) || r.fenced() {
 		return nil
 	}
 	for _, s := range r.shares {

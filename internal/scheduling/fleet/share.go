@@ -16,6 +16,8 @@ type share struct {
 	agent *peer
 	place int // its index in run.shares or, once it is lost, in run.lost
 
+	// stagedUntil is how far a recruit's stage-in has been charged, while that runs.
+	stagedUntil core.Time
 	// armed says that it has a window, and that its agent was last known to keep its nodes.
 	armed   bool
 	started bool

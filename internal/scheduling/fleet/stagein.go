@@ -122,6 +122,7 @@ func (f *Fleet) renewStageIns(p *peer, steps *wire.NodeSteps) {
 		st = f.stageInOf(b.run.Job, b.id)
 	} else if s := f.shareOn(p, steps.Berth); s != nil {
 		st = f.stageInOfRecruit(s)
+		f.chargeStageIn(s, steps.Step == staging)
 	}
 	if st == nil {
 		return
