@@ -243,12 +243,15 @@ func TestARestoreLeavesEachFolderOnItsOwnDisk(t *testing.T) {
 	linked, disk := s.process("ash-replica-3"), filepath.Join(t.TempDir(), "disk")
 	check(t, os.Rename(string(linked), disk))
 	check(t, os.Symlink(disk, string(linked)))
+	theirs := writeFile(t, "notes", "an admin's")
+	check(t, os.Symlink(filepath.Dir(theirs), filepath.Join(disk, "more")))
 	mounts := []string{filepath.Dir(string(linked)), string(s.process("ash-replica-1")), s.process("ash-replica-2").Data()}
 	for _, args := range [][]string{nil, {"--group", "ash"}} {
 		if out, err := restoreOnMounts(t, sh, "rw", mounts, args...); err != nil {
 			t.Fatal(out)
 		}
 		must(os.Stat(filepath.Join(disk, "data")))(t)
+		must(os.Stat(theirs))(t)
 		must(os.Readlink(string(linked)))(t)
 		sh.run(0, "up")
 		sh.shows(sh.run(0, "show", id), "held")

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
 )
 
 func TestAStartSinceTheBackupShowsThatWhatItWaitedForHadEnded(t *testing.T) {
@@ -42,4 +43,17 @@ func TestAStartSinceTheBackupShowsThatWhatItWaitedForHadEnded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStartAfterAnyEndShowsNothingOfWhatThatJobWaitedFor(t *testing.T) {
+	s := replicated(t)
+	s.send(0, notBefore(hour, job("late", "ann", 5, on("a", 1))))
+	s.send(1, gated(job("merge", "ann", 5, on("a", 1)), trace.Gates{AfterOK: []string{"late"}}))
+	s.send(2, gated(job("alert", "ann", 100, on("a", 1)), trace.Gates{AfterAny: []string{"merge"}}))
+	s.restore("a", 5, 20, 25)
+	s.RunUntil(10)
+	ask[*tuttiv1.CancelResponse](s, "a", &tuttiv1.CancelRequest{Id: s.Number("merge")})
+	s.RunUntil(40)
+	s.wantFate("merge", tuttiv1.State_STATE_PENDING, "has begun since")
+	s.wantFate("late", tuttiv1.State_STATE_PENDING, "held after a restore")
 }

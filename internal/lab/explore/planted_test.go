@@ -97,7 +97,7 @@ var bugs = []bug{
 	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = int64(priority)", ""},
 	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
 	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
-	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.addRun(r)", "f.runs[r.ID], row.NodeSeconds = r, 0"},
+	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.addRun(r)", "f.addRun(r); row.NodeSeconds = 0"},
 	{"a requeued workflow's attempts are free", "scheduling/parent/end.go", "NodeSeconds: w.used(),", "NodeSeconds: 0 * w.used(),"},
 	{"a start that was given up is a restart", "scheduling/parent/end.go", "if !w.begun() {", "if false {"},
 	{"a partial start is no restart", "scheduling/jobspec/restarts.go", "run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED", "run.GetStarted() != 0"},

@@ -1,20 +1,34 @@
 package lobby
 
 import (
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// A job that has begun since the backup shows that all that it waited for had ended, and so had all that those waited for.
-// They are not released with the others.
+// A job that has begun since the backup shows that all that it waited for had ended. So had all that those waited for, if they had run.
+// None of them is released with the others.
 
 type bygones struct {
 	// left has the jobs and arrays that are yet to be set apart, and seen all that have been there since it was last empty.
-	left  []uint64
-	seen  map[uint64]bool
+	left  []bygone
+	seen  map[bygone]bool
 	pause timers.Timer
+}
+
+// A bygone is a job or an array that has met a kind of dependency.
+type bygone struct {
+	id   uint64
+	kind tuttiv1.Dependency_Kind
+}
+
+// proves reports whether that shows one of its own dependencies to have been met. It may have been cancelled while it waited.
+func (b bygone) proves(d *tuttiv1.Dependency) bool {
+	return b.kind == tuttiv1.Dependency_KIND_AFTER_OK || b.kind == tuttiv1.Dependency_KIND_AFTER_CORR ||
+		b.kind == tuttiv1.Dependency_KIND_SINGLETON && d.Kind == b.kind
 }
 
 // openArray follows the finding of one of its tasks.
@@ -33,27 +47,27 @@ func (l *Lobby) openArray(a *array) {
 
 func (l *Lobby) noteMet(after []*tuttiv1.Dependency) {
 	for _, d := range after {
-		l.noteBygone(d.Job)
+		l.noteBygone(bygone{d.Job, d.Kind})
 	}
 }
 
-func (l *Lobby) noteBygone(id uint64) {
+func (l *Lobby) noteBygone(gone bygone) {
 	b := &l.bygones
 	if b.seen == nil {
-		b.seen = map[uint64]bool{}
+		b.seen = map[bygone]bool{}
 		l.timers.Set(&b.pause, l.env.Now(), l.setBygonesApart)
 	}
-	if !b.seen[id] {
-		b.left, b.seen[id] = append(b.left, id), true
+	if !b.seen[gone] {
+		b.left, b.seen[gone] = append(b.left, gone), true
 	}
 }
 
 func (l *Lobby) setBygonesApart() {
 	b := &l.bygones
 	for n := 0; n < jobsPerBatch && len(b.left) > 0; n++ {
-		id := b.left[0]
+		gone := b.left[0]
 		b.left = b.left[1:]
-		l.setBygoneApart(id)
+		l.setBygoneApart(gone)
 	}
 	if len(b.left) > 0 {
 		l.timers.Set(&b.pause, l.env.Now().Add(endsPause), l.setBygonesApart)
@@ -62,14 +76,18 @@ func (l *Lobby) setBygonesApart() {
 	}
 }
 
-func (l *Lobby) setBygoneApart(id uint64) {
+func (l *Lobby) setBygoneApart(gone bygone) {
+	id := gone.id
+	noteProven := func(after []*tuttiv1.Dependency) {
+		l.noteMet(slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool { return !gone.proves(d) }))
+	}
 	if a := l.arrays[id]; a != nil {
-		l.noteMet(a.row.After)
+		noteProven(a.row.After)
 		for place := range int(a.row.Tasks) {
-			l.noteBygone(jobspec.TaskID(id, place))
+			l.noteBygone(bygone{jobspec.TaskID(id, place), gone.kind})
 		}
 	} else if job, ok := l.changeable(id); ok {
-		l.noteMet(job.Ticket.GetAfter())
+		noteProven(job.Ticket.GetAfter())
 		if job.Ticket.GetRestored() == heldAfterRestore {
 			t := revised(job.Ticket)
 			SetApart(t, "a job that waited for it has begun since the backup that was restored")

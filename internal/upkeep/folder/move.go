@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 
 	"tutti/internal/contract/core"
@@ -19,10 +20,13 @@ import (
 // lostAndFound belongs to the disk at whose top it is.
 const lostAndFound = "lost+found"
 
-// move moves a file, or all that is in a folder, if there is one. It follows links down to some depth.
-func move(from, to string, depth int) error {
+// ownDisk matches the paths of those. No other link is followed, since it may lead to anything.
+var ownDisk = regexp.MustCompile(`^([^/]+-(replica|agent)-\d+(/data)?)?$`)
+
+// move moves a file, or all that is in a folder, if there is one. Below is its path in the processes' folder.
+func move(from, to, below string) error {
 	info, err := os.Stat(from)
-	if depth <= 0 || err != nil { // A link to a disk that is gone is moved like a file.
+	if !ownDisk.MatchString(below) || err != nil { // A link to a disk that is gone is moved like a file.
 		info, err = os.Lstat(from)
 	}
 	switch {
@@ -39,7 +43,7 @@ func move(from, to string, depth int) error {
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); err == nil && name != lostAndFound {
-			err = move(filepath.Join(from, name), filepath.Join(to, name), depth-1)
+			err = move(filepath.Join(from, name), filepath.Join(to, name), filepath.Join(below, name))
 		}
 	}
 	if err != nil {
@@ -72,9 +76,9 @@ func moveFile(from, to string, mode fs.FileMode) error {
 	return nil
 }
 
-func moveProcesses(from, to string) error { return move(from, to, 3) }
+func moveProcesses(from, to string) error { return move(from, to, "") }
 
-func moveProcess(from, to Process) error { return move(string(from), string(to), 2) }
+func moveProcess(from, to Process) error { return move(string(from), string(to), from.Name()) }
 
 func (f Folder) movingFile(s *site.Site, group int) string {
 	return f.join("restoring-" + s.GroupName(group))
