@@ -110,10 +110,7 @@ func TestARestoredClusterAdoptsAJobThatAwaitsAReplacement(t *testing.T) {
 	sh.run(0, "release", fmt.Sprint(id))
 	s.nodesNow(id)
 	s.awaitStarts(id, 1)
-	s.terminate("ash-agent-4")
-	check(t, watchdog.StopAll(s.process("ash-agent-4").Data()))
-	check(t, os.RemoveAll(s.process("ash-agent-4").Data()))
-	s.eventually("the node's death", func() bool { return sh.command("dead", "ash4").Run() == nil })
+	s.loseForGood(sh, 4)
 	s.restoreAlone(sh, "ash")
 	s.awaitAdoption(id)
 	sh.run(0, "resume", "ash4")
@@ -143,4 +140,38 @@ func TestAJobIsAdoptedOnANodeThatTheBackupKeepsForASilentScript(t *testing.T) {
 	s.awaitAdoption(later)
 	s.touch(fmt.Sprint("end", later))
 	s.finish(later, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestAnAdoptedJobsReplacementHasTheNumberOfTheLostNode(t *testing.T) {
+	sh, s := newOperatedSite(t, strings.Replace(machines("1m"), "ash[1-4]", "ash[1-5]", 1))
+	sh.run(0, "drain", "ash5")
+	spec := s.spec(4, time.Hour, countsItsStarts+` && $TUTTI run sh -c '[ $SLURM_NODEID = $(cat shard.$SLURMD_NODENAME) ]'`)
+	spec.Held, spec.Pieces[0].OnNodeLoss = true, tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	spec.Pieces[0].Script.Prepare = "echo $SLURM_NODEID > shard.$SLURMD_NODENAME"
+	id := s.submit(spec).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "release", fmt.Sprint(id))
+	s.nodesNow(id)
+	s.awaitStarts(id, 1)
+	s.loseForGood(sh, 3)
+	s.restoreAlone(sh, "ash")
+	s.awaitAdoption(id)
+	s.awaitEvent(id, "replaced ash3 with ash3")
+	s.loseForGood(sh, 3)
+	sh.run(0, "resume", "ash5")
+	s.awaitEvent(id, "replaced ash3 with ash5")
+	s.touch(fmt.Sprint("end", id))
+	if s.finish(id, tuttiv1.State_STATE_COMPLETED); s.read("shard.ash5") != "2" {
+		t.Errorf("it staged in as number %s", s.read("shard.ash5"))
+	}
+}
+
+// loseForGood ends one of ash's machines, with its records, and declares it dead.
+func (s *site) loseForGood(sh *shell, node int) {
+	s.Helper()
+	agent := fmt.Sprint("ash-agent-", node)
+	s.terminate(agent)
+	check(s, watchdog.StopAll(s.process(agent).Data()))
+	check(s, os.RemoveAll(s.process(agent).Data()))
+	s.eventually("the node's death", func() bool { return sh.command("dead", fmt.Sprint("ash", node)).Run() == nil })
 }

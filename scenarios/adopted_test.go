@@ -106,3 +106,19 @@ func TestAWorkflowExpiresOnceARestoredClusterHasForgottenItsSilentPiece(t *testi
 	s.wantExpired(14*minute, false, "w")
 	s.wantExpired(30*minute, true, "w")
 }
+
+func TestAJobThatIsAdoptedBesideAnUnheardMachineGetsItsReplacementAtTheFence(t *testing.T) {
+	s := keeping(t)
+	short := notBefore(10, job("short", "ann", hour, on("a", 2)))
+	short.Pieces[0].OnNodeLoss = trace.Replace
+	s.send(1, short)
+	s.restore("a", 5, 30, 35)
+	s.RunUntil(29)
+	s.silence(trace.Isolate, "a2", hour)
+	s.RunUntil(5 * minute)
+	s.wantFate("short", tuttiv1.State_STATE_RUNNING, "the replacement of a lost node")
+	s.RunUntil(15 * minute)
+	if job := s.wantFate("short", tuttiv1.State_STATE_RUNNING, ""); job.Summary.Nodes[0] != "a[1,3]" {
+		t.Errorf("after the fence it is %v", job)
+	}
+}

@@ -3576,8 +3576,11 @@ type ShareState_Origin struct {
 	// Lead says that it was given the script.
 	Lead bool `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Recruit says that it joined a run that had started.
-	Recruit       bool   `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
-	FalseStarts   uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	Recruit     bool   `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	FalseStarts uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Numbered is a lead's host list as it began, if its nodes have staged in. Replaces is its order's.
+	Numbered      string `protobuf:"bytes,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	Replaces      string `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3659,6 +3662,20 @@ func (x *ShareState_Origin) GetFalseStarts() uint32 {
 		return x.FalseStarts
 	}
 	return 0
+}
+
+func (x *ShareState_Origin) GetNumbered() string {
+	if x != nil {
+		return x.Numbered
+	}
+	return ""
+}
+
+func (x *ShareState_Origin) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
@@ -3891,7 +3908,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\xcb\f\n" +
+	"unconfined\"\x83\r\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3942,7 +3959,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xd1\x01\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\x89\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
@@ -3950,7 +3967,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x12\n" +
 	"\x04lead\x18\x05 \x01(\bR\x04lead\x12\x18\n" +
 	"\arecruit\x18\x06 \x01(\bR\arecruit\x12!\n" +
-	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\"U\n" +
+	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\x12\x1a\n" +
+	"\bnumbered\x18\b \x01(\tR\bnumbered\x12\x1a\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

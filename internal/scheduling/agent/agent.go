@@ -128,10 +128,14 @@ func originOf(order *wire.StartShare) *wire.ShareState_Origin {
 		return nil
 	}
 	task := order.Task
-	return &wire.ShareState_Origin{
+	origin := &wire.ShareState_Origin{
 		Attempt: order.Attempt, FalseStarts: task.GetFalseStarts(), Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
-		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
+		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "", Replaces: order.Replaces,
 	}
+	if task.GetPrepareLimit() != 0 {
+		origin.Numbered = order.Setting.GetNodes()
+	}
+	return origin
 }
 
 // Disconnected changes nothing: shares run on without a scheduler.

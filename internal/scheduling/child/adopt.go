@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -98,9 +97,7 @@ func (c *Child) settleFind(id uint64, allHeard bool) {
 		c.fleet.GiveWay(find)
 	}
 	overdue := c.env.Now().Sub(find.Since) >= c.site.Policy.NodeTimeout
-	// A recruit must not start beside a share that has not been heard of.
-	onLoss := j.spec.Pieces[0].OnNodeLoss
-	goesOnShort := allHeard && jobspec.Outlives(onLoss) || overdue && onLoss == tuttiv1.NodeLoss_NODE_LOSS_CONTINUE
+	goesOnShort := jobspec.Outlives(j.spec.Pieces[0].OnNodeLoss) && (allHeard || overdue)
 	whole := find.Nodes() == j.Asked() || find.Nodes() < j.Asked() && goesOnShort
 	switch {
 	case whole && !find.Spoilt() && (allHeard || !find.Frozen()) && c.fleet.MayAdopt(find, c.lobby.Scripted(j.forLobby())):
@@ -154,4 +151,13 @@ func (c *Child) adoptLimits(agent int, shares []*wire.ShareState) {
 			c.setLongerLimit(j, run, limit.Seconds(), "found with a longer limit after a restore")
 		}
 	}
+}
+
+// mayHaveUnheardShares reports whether a run that has come through a restore may also be on a machine that has not been heard since.
+func (c *Child) mayHaveUnheardShares(run *fleet.Run) bool {
+	if !c.lobby.HasFence() || core.GroupOf(run.ID.Job) != c.cluster.Group {
+		return false
+	}
+	j := c.jobs.get(run.ID.Job)
+	return j != nil && j.row.Restored && !c.fleet.AllPresent(c.state.Lingering)
 }

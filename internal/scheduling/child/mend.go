@@ -67,8 +67,8 @@ func (c *Child) mend() {
 		if o.run.Wants() == 0 || c.fleet.StagesAstray(o.run.ID.Job) {
 			continue
 		}
-		if c.lobby.HasFence() && !c.fleet.Settled() {
-			break // An agent may yet tell of a recruit that the backup lacks.
+		if c.mayHaveUnheardShares(o.run) {
+			continue
 		}
 		need := plan.Need{Nodes: o.run.Wants(), Classes: c.cluster.Matching(o.piece)}
 		undo := c.planner.AsTenant(o.run.ID.Job)

@@ -99,13 +99,14 @@ func (f *Fleet) Adopt(find *Find, task *wire.Task, asked int32, follow func(*Run
 		}
 		r.row.Prolonged = r.row.Prolonged || state.Limit != 0
 	}
+	lost := f.adoptNumbers(r, found)
 	f.name(r, r.Status)
 	r.row.Meeting = f.ownMeeting(r)
 	if r.row.Scripted {
 		skipSignals(r.row, r.Status, f.env.Now())
 		f.adoptRestart(r)
 	}
-	f.adoptVacancies(r, asked-find.nodes)
+	f.adoptVacancies(r, asked-find.nodes, lost)
 	for _, s := range r.shares {
 		f.saveShare(s)
 	}

@@ -48,6 +48,7 @@ func (f *Fleet) announce(r *Run) {
 	}
 	r.stale = false
 	f.seatRejoined(r)
+	f.keepNumbers(r)
 	was := r.Status
 	if slices.ContainsFunc(r.shares, (*share).member) {
 		f.name(r, f.revise(r))

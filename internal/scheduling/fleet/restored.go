@@ -97,8 +97,8 @@ func (f *Fleet) lostName(node int32) string {
 	return f.cluster.Nodes[node].Name
 }
 
-// adoptVacancies has an adopted run that replaces its lost nodes wait for so many.
-func (f *Fleet) adoptVacancies(r *Run, missing int32) {
+// adoptVacancies has an adopted run that replaces its lost nodes wait for so many. Some of those may be known.
+func (f *Fleet) adoptVacancies(r *Run, missing int32, known []int32) {
 	if !r.replaces() || missing == 0 {
 		return
 	}
@@ -106,8 +106,8 @@ func (f *Fleet) adoptVacancies(r *Run, missing int32) {
 	changes := f.tellOf(r, now, "was found short of nodes after a restore")
 	changes.Loss = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: "it had lost a node before a restore"}
 	changes.FeltUntil = int64(core.Never)
-	for range missing {
-		r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: unknownNode, Due: int64(now.Add(mendPatience))})
+	for _, node := range append(known, slices.Repeat([]int32{unknownNode}, int(missing))...)[:missing] {
+		r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: node, Due: int64(now.Add(mendPatience))})
 	}
 	f.announceSoon(r)
 }
@@ -147,6 +147,7 @@ func (f *Fleet) rejoin(r *Run, found *foundShare) {
 		r.row.Nodes += int32(len(s.row.Nodes))
 		r.row.Lags += s.lagSeconds()
 	}
+	f.takeNumber(r, state)
 	f.tellOf(r, f.env.Now(), "was found on "+f.hostList(s.row.Nodes)+" too, after a restore")
 	f.saveShare(s)
 	f.save(r)
@@ -161,8 +162,9 @@ func (f *Fleet) seatRejoined(r *Run) {
 			continue
 		}
 		if open := r.openVacancies(); len(open) > 0 {
-			s.row.Recruit.Replaces = new(open[0].Node)
-			r.row.Vacancies = slices.DeleteFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v == open[0] })
+			seat := open[max(0, slices.IndexFunc(open, func(v *rows.FleetVacancy) bool { return !slices.Contains(r.row.Numbered, v.Node) }))]
+			s.row.Recruit.Replaces = new(seat.Node)
+			r.row.Vacancies = slices.DeleteFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v == seat })
 			f.saveShare(s)
 			f.save(r)
 		}

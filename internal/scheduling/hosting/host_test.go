@@ -43,7 +43,7 @@ func (r *rig) checkGranted(orders []*wire.ToChild, ownJobs ...uint64) {
 			case *wire.Rank:
 				granted = m.Priority <= 0
 			case *wire.JobNews:
-				granted = m.String() == (&wire.JobNews{Last: m.Last}).String() // The host's own parent says how far its ids have come.
+				granted = m.String() == (&wire.JobNews{Last: m.Last, Progress: m.Progress}).String() // The host's own parent says how far its ids have come.
 			}
 			for _, own := range ownJobs {
 				about, ok := m.Interface().(interface{ GetJob() uint64 })
