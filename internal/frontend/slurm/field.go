@@ -36,6 +36,8 @@ const (
 	summed
 	// single values differ from node to node.
 	single
+	// showsState fields cannot be filled for a job whose state is not known.
+	showsState
 	// The rest say what must be fetched besides a listing.
 	needsEstimate
 	needsCPUs

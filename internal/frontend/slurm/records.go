@@ -47,7 +47,7 @@ func (r *row) record(w *records, moment func(float64) string) {
 		requeue = "0"
 	}
 	eligible := moment(r.eligible())
-	w.line("JobState", r.state().long, "Reason", r.reason(), "Dependency", r.dependencies())
+	w.line("JobState", r.shownState().long, "Reason", r.reason(), "Dependency", r.dependencies())
 	w.line("Requeue", requeue, "Restarts", strconv.Itoa(int(r.restarts())), "BatchFlag", "1", "Reboot", "0", "ExitCode", r.exitStatus())
 	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.limit()), "TimeMin", "N/A")
 	w.line("SubmitTime", moment(r.Submitted), "EligibleTime", eligible)
@@ -100,11 +100,11 @@ func (r *row) recordNodes(w *records) {
 	w.line("NodeList", r.hosts())
 	if r.hosts() != "" {
 		w.line("BatchHost", r.firstHost())
-		allocated = r.trackable(r.allocated(), "")
+		allocated = r.trackable(r.allocated(), r.nodeCount(), "")
 	}
-	w.line("NumNodes", strconv.Itoa(r.size), "NumCPUs", r.cpuCount(), "NumTasks", strconv.Itoa(cmp.Or(int(request.GetTasks()), r.size)),
+	w.line("NumNodes", strconv.Itoa(r.nodeCount()), "NumCPUs", r.cpuCount(), "NumTasks", strconv.Itoa(cmp.Or(int(request.GetTasks()), r.size)),
 		"CPUs/Task", strconv.Itoa(max(int(request.GetCpusPerTask()), 1)), "ReqB:S:C:T", "0:0:*:*")
-	w.line("ReqTRES", r.trackable(r.asked(), ""))
+	w.line("ReqTRES", r.trackable(r.asked(), r.size, ""))
 	w.line("AllocTRES", allocated)
 	w.line("MinCPUsNode", strconv.Itoa(max(int(request.GetCpus()), 1)), "MinMemoryNode", memory(request.GetMemory(), ""), "MinTmpDiskNode", memory(request.GetStorage(), ""))
 	w.line("Features", asValue(strings.Join(request.GetFeatures(), "&")), "DelayBoot", "00:00:00")

@@ -19,7 +19,7 @@ import (
 type resources struct{ cpus, gpus int }
 
 // saved reports whether the row is of a run that is over, whose nodes may have changed since.
-func (r *row) saved() bool { return r.finished() && r.started() != 0 }
+func (r *row) saved() bool { return r.finished() && (r.started() != 0 || r.NodeSeconds != 0) }
 
 // nodesToCount fetches the nodes of the clusters whose rows saved no counts. A partner does not list its nodes.
 func (c *command) nodesToCount(ctx context.Context, rows []*row) ([]node, error) {
@@ -116,7 +116,7 @@ func (r *row) asked() resources {
 func (r *row) allocated() resources { return resources{r.has.cpus, max(r.has.gpus, r.asked().gpus)} }
 
 // trackable writes resources in Slurm's way. As there, the memory is what was asked for.
-func (r *row) trackable(sum resources, unit string) string {
+func (r *row) trackable(sum resources, nodes int, unit string) string {
 	var items []string
 	if sum.cpus > 0 {
 		items = append(items, fmt.Sprint("cpu=", sum.cpus))
@@ -125,7 +125,7 @@ func (r *row) trackable(sum resources, unit string) string {
 		items = append(items, fmt.Sprint("gres/gpu=", sum.gpus))
 	}
 	if bytes := r.request().GetMemory(); bytes > 0 {
-		items = append(items, "mem="+memory(bytes*int64(r.size), unit))
+		items = append(items, "mem="+memory(bytes*int64(nodes), unit))
 	}
-	return strings.Join(append(items, fmt.Sprint("node=", r.size)), ",")
+	return strings.Join(append(items, fmt.Sprint("node=", nodes)), ",")
 }

@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // A row is a line of a listing: a job, a piece of a workflow, or an array's queued tasks.
@@ -28,6 +29,8 @@ type row struct {
 	details *tuttiv1.Details
 	// oneRun is set if the row stands for one of a job's several runs, and superseded if that is not the last.
 	oneRun, superseded bool
+	// used is that run's part of the node-seconds, if it is known.
+	used *float64
 }
 
 // A state is one of Slurm's, in full and in short.
@@ -45,6 +48,8 @@ var (
 	// run again, so a final state would mislead.
 	completing = state{"COMPLETING", "CG"}
 	requeued   = state{"REQUEUED", "RQ"}
+	// unknown is not Slurm's. Tools may take such a word for the job's end, so a command that prints it fails.
+	unknown = state{"UNKNOWN", "UN"}
 )
 
 func (r *row) state() state {
@@ -55,6 +60,19 @@ func (r *row) state() state {
 		return completing
 	}
 	return r.jobState()
+}
+
+// shownState is the one to print. Filters go by state, so that a job whose state is not known stays in their listings.
+func (r *row) shownState() state {
+	if r.State == tuttiv1.State_STATE_UNKNOWN && r.state() == running {
+		return unknown
+	}
+	return r.state()
+}
+
+// mayBeQueued reports whether it is not even known that the job has been given nodes.
+func (r *row) mayBeQueued() bool {
+	return r.State == tuttiv1.State_STATE_UNKNOWN && len(r.Nodes) == 0 && r.Silence.GetNodes() == ""
 }
 
 // use is that of the row's piece, if it has one of its own.
@@ -83,7 +101,6 @@ func (r *row) outlived() bool {
 func (r *row) jobState() state {
 	switch r.State {
 	case tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_UNKNOWN:
-		// Slurm has no word for unknown, and tools take most others for the job's end.
 		return running
 	case tuttiv1.State_STATE_COMPLETED:
 		return completed
@@ -175,14 +192,23 @@ func (r *row) elapsed() float64 {
 // charged is the time for which each node is paid for. It differs from elapsed if the job
 // was requeued, or if its nodes did not all start and end with it.
 func (r *row) charged() float64 {
-	machines := float64(max(1, r.size))
-	if r.piece < len(r.Portions) {
-		machines *= cmp.Or(r.Portions[r.piece], 1)
+	used, known := jobspec.UsedBy(r.Summary, r.piece), r.finished() && !r.oneRun
+	if r.used != nil {
+		used, known = *r.used, true
 	}
-	if each := jobspec.UsedBy(r.Summary, r.piece) / machines; r.finished() && !r.oneRun && math.Abs(each-r.elapsed()) > 1 {
+	if each := used / r.machines(); known && math.Abs(each-r.elapsed()) > 1 {
 		return math.Round(each)
 	}
 	return r.elapsed()
+}
+
+// machines is what the row's nodes count as in a charge.
+func (r *row) machines() float64 {
+	machines := float64(max(1, r.nodeCount()))
+	if r.piece < len(r.Portions) {
+		machines *= cmp.Or(r.Portions[r.piece], 1)
+	}
+	return machines
 }
 
 // end is when the job ended, or must end if it starts as expected.
@@ -216,6 +242,15 @@ func (r *row) hosts() string {
 		return ""
 	}
 	return r.Nodes[r.piece]
+}
+
+// nodeCount is less than size once the piece has gone on without a node.
+func (r *row) nodeCount() int {
+	if r.size == 1 || r.started() == 0 {
+		return r.size
+	}
+	names, _ := hostlist.Expand(r.hosts()) // Without them, size must do.
+	return cmp.Or(len(names), r.size)
 }
 
 // exitCode is 0 for a job that was stopped, as in Slurm.

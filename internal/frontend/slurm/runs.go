@@ -78,12 +78,18 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, cmp.Or(event.Ended, event.At))
 			earlier.Nodes, earlier.Uses, earlier.Silence, earlier.Recorded = nil, nil, nil, 0
 			earlier.Cpus, earlier.Gpus = event.Cpus, event.Gpus
+			if event.NodeSeconds != nil {
+				earlier.Portions = event.Portions
+			}
 			if len(event.Nodes) > 0 {
 				earlier.Nodes = event.Nodes
 			} else if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {
 				earlier.Nodes = []string{nodes}
 			}
 			run := part(earlier, true)
+			if r.piece < len(event.NodeSeconds) {
+				run.used = new(event.NodeSeconds[r.piece])
+			}
 			if event.Where != "" {
 				size := jobspec.Sizes(event.Where)[r.piece]
 				earlier.Where, run.cluster, run.size = event.Where, size.Cluster, size.Nodes
@@ -94,7 +100,24 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 	if rows == nil {
 		return []*row{r}
 	}
-	return append(rows, part(last, false))
+	rows = append(rows, part(last, false))
+	if r.finished() {
+		apportion(rows, jobspec.UsedBy(r.Summary, r.piece))
+	}
+	return rows
+}
+
+// apportion makes a finished job's runs add up to its charge. The last that started has whatever
+// the others do not account for, such as stage-ins and corrections.
+func apportion(runs []*row, charge float64) {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *row) bool { return run.started() == 0 })
+	for i, run := range runs {
+		own := min(charge, *cmp.Or(run.used, new(run.elapsed()*run.machines())))
+		if i == len(runs)-1 {
+			own = charge
+		}
+		run.used, charge = &own, charge-own
+	}
 }
 
 // during gives the rows of the selected jobs that were in one of the states at some time in p. If apart

@@ -80,6 +80,7 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		c.noteUnknown(&s, rows, l.traits())
 		if !*unfolded {
 			rows = folded(rows)
 		}
@@ -165,7 +166,7 @@ func (p period) saw(r *row, states []state) bool {
 	if len(states) == 0 {
 		return during(r.Submitted, finished)
 	}
-	return slices.Contains(states, pending) && during(r.Submitted, cmp.Or(r.started(), r.Ended)) ||
+	return slices.Contains(states, pending) && (during(r.Submitted, cmp.Or(r.started(), r.Ended)) || r.mayBeQueued() && during(r.Submitted, 0)) ||
 		slices.Contains(states, running) && during(r.started(), r.ended()) ||
 		slices.Contains(states, completing) && r.state() == completing && during(r.ended(), 0) ||
 		slices.Contains(states, r.state()) && during(finished, finished)
@@ -193,23 +194,23 @@ func accountingFields(unit string) fields[row] {
 		word("Comment", "", free, func(r *row) string { return r.Comment }).wide(14),
 		word("Partition", "", 0, (*row).partition),
 		word("Cluster", "", 0, func(r *row) string { return r.cluster }),
-		word("State", "", 0, func(r *row) string { return r.state().long }),
+		word("State", "", showsState, func(r *row) string { return r.shownState().long }),
 		word("Reason", "", needsEstimate, (*row).reason).wide(22),
 		word("ExitCode", "", whole, (*row).exitStatus).wide(8),
 		// It is the highest of the steps', which are not recorded.
 		fixed[row]("DerivedExitCode", "", "").wide(15),
 		count("Priority", "", 0, func(r *row) int { return int(r.Priority) }),
 		word("NodeList", "", 0, func(r *row) string { return cmp.Or(r.hosts(), "None assigned") }).wide(15),
-		count("NNodes", "", 0, func(r *row) int { return r.size }).wide(8),
+		count("NNodes", "", 0, (*row).nodeCount).wide(8),
 		count("ReqNodes", "", 0, func(r *row) int { return r.size }).wide(8),
-		count("AllocNodes", "", 0, func(r *row) int { return allocated(r, r.size) }),
+		count("AllocNodes", "", 0, func(r *row) int { return allocated(r, r.nodeCount()) }),
 		byCPUs(count("AllocCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.has.cpus) })),
 		byCPUs(count("NCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.has.cpus) })),
 		count("ReqCPUS", "", needsPiece, func(r *row) int { return r.asked().cpus }).wide(8),
 		word("ReqMem", "", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory()*int64(r.size), unit) }),
-		word("ReqTRES", "", needsPiece, func(r *row) string { return r.trackable(r.asked(), unit) }),
+		word("ReqTRES", "", needsPiece, func(r *row) string { return r.trackable(r.asked(), r.size, unit) }),
 		word("AllocTRES", "", needsPiece|needsCPUs, func(r *row) string {
-			text := r.trackable(r.allocated(), unit)
+			text := r.trackable(r.allocated(), r.nodeCount(), unit)
 			return text[:allocated(r, len(text))]
 		}),
 		word("WorkDir", "", needsPaths|free, func(r *row) string { return r.paths().GetDir() }).wide(20),

@@ -29,7 +29,7 @@ func (c *command) scancel(ctx context.Context) error {
 	batch := c.flags.BoolP("batch", "b", false, "signal only the script")
 	full := c.flags.BoolP("full", "f", false, "signal the script, its children and its steps")
 	verbose := c.flags.BoolP("verbose", "v", false, "name each job")
-	c.alreadySo("quiet,Q")
+	quiet := c.flags.BoolP("quiet", "Q", false, "do not warn of tasks that do not exist")
 	c.lastCounts()
 	if err := c.parse("[JOB...]"); err != nil {
 		return err
@@ -47,17 +47,21 @@ func (c *command) scancel(ctx context.Context) error {
 		return errors.New("No job identification provided") //nolint:staticcheck // Slurm's words
 	}
 	var ids []uint64
+	var known []*tuttiv1.Summary
 	err = c.connected(ctx, func(ctx context.Context) (err error) {
 		if len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin() {
 			s.users = list{"me"}
 		}
 		if err = c.indexPieces(ctx, s.jobs); err == nil {
-			ids, _, err = c.targets(ctx, &s)
+			ids, known, err = c.targets(ctx, &s)
 		}
 		return err
 	})
 	if err != nil {
 		return unlisted(err)
+	}
+	if missing := s.missingTasks(known); missing != nil && !*quiet {
+		c.say("warning", missing.Error())
 	}
 	if *verbose {
 		doing := "Terminating"

@@ -18,7 +18,9 @@ type scope struct {
 	named, partitions list
 	// overridden is set if the variable does not count.
 	overridden bool
-	// clusters is set by settle, in the site's order, unless the scope is everywhere.
+	// all is set by settle for -M all, which takes in partners' clusters too.
+	all bool
+	// clusters is set by settle, in the site's order, if any option was given.
 	clusters []string
 }
 
@@ -27,10 +29,10 @@ func (s *scope) declareClusters(flags *pflag.FlagSet) {
 }
 
 // everywhere reports whether nothing narrows a settled scope.
-func (s *scope) everywhere() bool { return len(s.named)+len(s.partitions) == 0 }
+func (s *scope) everywhere() bool { return (s.all || len(s.named) == 0) && len(s.partitions) == 0 }
 
 func (s *scope) admits(cluster string) bool {
-	return s.named.admits(cluster) && s.partitions.admits(cluster)
+	return (s.all || s.named.admits(cluster)) && s.partitions.admits(cluster)
 }
 
 // settle asks the site for its clusters only if the credential does not explain a name.
@@ -46,7 +48,7 @@ func (s *scope) settle(ctx context.Context, c *command) error {
 		known = c.AllClusters(ctx)
 	}
 	if slices.Equal(s.named, list{"all"}) {
-		s.named = known
+		s.named, s.all = known, true
 	}
 	for _, name := range slices.Concat(s.named, s.partitions) {
 		if !slices.Contains(known, name) {
@@ -63,7 +65,13 @@ func sections[T any](c *command, s *scope, l *layout[T], rows []*T, clusterOf fu
 		l.print(c, rows)
 		return
 	}
-	for i, cluster := range s.clusters {
+	clusters := slices.Clone(s.clusters)
+	for _, r := range rows {
+		if !slices.Contains(clusters, clusterOf(r)) {
+			clusters = append(clusters, clusterOf(r))
+		}
+	}
+	for i, cluster := range clusters {
 		if !l.headless && i > 0 {
 			c.printf("\n")
 		}

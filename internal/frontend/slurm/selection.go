@@ -98,10 +98,10 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 // takes names such as "batch" and "gpu", and a tool that lists its partition
 // must find its jobs.
 func (s *selection) widen(ctx context.Context, c *command) {
-	unknown := func(name string) bool {
+	foreign := func(name string) bool {
 		return !slices.Contains(c.ClusterNames(), name) && !slices.Contains(c.AllClusters(ctx), name)
 	}
-	if i := slices.IndexFunc(s.partitions, unknown); i >= 0 {
+	if i := slices.IndexFunc(s.partitions, foreign); i >= 0 {
 		c.say("warning", fmt.Sprintf("the partition %.80q is no cluster, so jobs of every partition are shown", s.partitions[i]))
 		s.partitions = nil
 	}

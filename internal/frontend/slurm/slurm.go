@@ -31,6 +31,8 @@ const (
 
 // A command is one run of one of Slurm's programs.
 type command struct {
+	// incomplete is what the command fails with, once it has done and printed all that it could.
+	incomplete error
 	*client.Client
 	name           string
 	args           []string
@@ -62,7 +64,7 @@ func Main(name string, args []string, stdin io.Reader, stdout, stderr io.Writer)
 		c.Close()
 	}
 	if err == nil || errors.Is(err, errAnswered) {
-		err = c.flush()
+		err = errors.Join(c.flush(), c.incomplete)
 	}
 	if err == nil {
 		return 0

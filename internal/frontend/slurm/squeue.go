@@ -101,7 +101,8 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 	if len(s.jobs) == 1 && (len(jobs) == 0 || forgotten) {
 		return nil, errNoSuchJob
 	}
-	rows := s.rows(c, jobs, func(r *row) bool { return slices.Contains(s.states, r.state()) })
+	rows := s.rows(c, jobs, func(r *row) bool { return slices.Contains(s.states, r.state()) || s.cannotJudge(r) })
+	c.noteUnknown(s, rows, needs)
 	if fold {
 		rows = folded(rows)
 	}
@@ -128,13 +129,13 @@ func queueFields(exact bool) fields[row] {
 		word("k Comment", "COMMENT", free, func(r *row) string { return cmp.Or(r.Comment, null) }),
 		word("P Partition", "PARTITION", 0, (*row).partition),
 		word("Cluster", "CLUSTER", 0, func(r *row) string { return r.cluster }),
-		word("t StateCompact", "ST", 0, func(r *row) string { return r.state().short }),
-		word("T State", "STATE", 0, func(r *row) string { return r.state().long }),
+		word("t StateCompact", "ST", showsState, func(r *row) string { return r.shownState().short }),
+		word("T State", "STATE", showsState, func(r *row) string { return r.shownState().long }),
 		word("r Reason", "REASON", needsEstimate, (*row).reason),
 		word("R ReasonList", "NODELIST(REASON)", needsEstimate, (*row).hostsOrReason),
 		word("N NodeList", "NODELIST", 0, (*row).hosts),
 		word("B BatchHost", "EXEC_HOST", 0, (*row).firstHost),
-		count("D NumNodes", "NODES", 0, func(r *row) int { return r.size }),
+		count("D NumNodes", "NODES", 0, (*row).nodeCount),
 		byCPUs(count("C NumCPUs", "CPUS", needsCPUs, func(r *row) int { return r.has.cpus })),
 		count("p Q Priority PriorityLong", "PRIORITY", 0, func(r *row) int { return int(r.Priority) }),
 		count("exit_code", "EXIT_CODE", 0, func(r *row) int { return r.exitCode() << 8 }),
@@ -154,7 +155,7 @@ func queueFields(exact bool) fields[row] {
 		word("x ExcNodes", "EXC_NODES", needsPiece|free, func(r *row) string { return r.request().GetExclude() }),
 		word("f Feature", "FEATURES", needsPiece|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
 		word("b tres-per-node Gres", "TRES_PER_NODE", needsPiece, (*row).gpus),
-		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.trackable(r.allocated(), unit) }),
+		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.trackable(r.allocated(), r.nodeCount(), unit) }),
 		count("c MinCpus", "MIN_CPUS", needsPiece, func(r *row) int { return max(int(r.request().GetCpus()), 1) }),
 		word("m MinMemory", "MIN_MEMORY", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory(), unit) }).
 			by(func(r *row) float64 { return float64(r.request().GetMemory()) }),

@@ -24,10 +24,14 @@ func (c *command) targets(ctx context.Context, s *selection) ([]uint64, []*tutti
 		return nil, nil, err
 	}
 	unfiltered := !s.narrowed() && s.everywhere()
-	if len(s.jobs) > 0 && len(s.named) > 0 {
+	if len(s.jobs) > 0 && len(s.named) > 0 && !s.all {
 		jobs = s.onNamedClusters(c, jobs)
 	}
 	rows := s.rows(c, jobs, func(r *row) bool {
+		if s.cannotJudge(r) {
+			c.incomplete = fmt.Errorf("%w; any such job is left as it is, unless you give no state", unknownState(r))
+			return false
+		}
 		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.jobState())) && !s.pastChanging(r)
 	})
 	pieces := map[uint64]int{}

@@ -39,6 +39,7 @@ type view struct {
 	// used is the node-seconds of earlier attempts.
 	used        float64
 	corrections []*tuttiv1.Correction
+	history     []*tuttiv1.Event
 	reason      string
 	state       tuttiv1.State
 	// silence is set if the state is unknown, and fenced says why a queued job may not start.
@@ -47,11 +48,15 @@ type view struct {
 }
 
 func viewOfRow(row *rows.ChildJob) view {
-	return view{
+	v := view{
 		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run, ticket: row.Ticket,
 		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), recorded: core.Time(row.Recorded), used: row.NodeSeconds,
 		corrections: row.Corrections,
 	}
+	if jobspec.Finished(row.State) && row.Run == nil {
+		v.history = row.History
+	}
+	return v
 }
 
 // viewOf describes a row. With its job, the view can give an estimate.
@@ -93,6 +98,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	s.State, s.Reason, s.Ended = v.state, v.reason, v.ended.Seconds()
 	if v.run != nil {
 		s.Start, s.ExitCode, s.Nodes = core.Time(v.run.Started).Seconds(), v.run.ExitCode, []string{v.run.Nodes}
+		s.Portions = jobspec.WithPortion(nil, 0, v.run.Portion)
 	}
 	if jobspec.Finished(v.state) {
 		s.NodeSeconds, s.Recorded = v.used+jobspec.Used(v.spec.Pieces[0].Nodes, v.run), max(v.recorded, v.ended).Seconds()
@@ -100,8 +106,8 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	}
 	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
 		s.Cpus, s.Gpus = []int64{v.run.AllCpus}, []int64{v.run.AllGpus}
-		s.Portions = jobspec.WithPortion(nil, 0, v.run.Portion)
 	}
+	jobspec.ShowEarlierSizes(s, v.history)
 	if v.queued != nil {
 		est := o.of(v.queued)
 		s.Start, s.Reason, s.Cause, s.Forecast = est.start.Seconds(), est.reason, o.causeOf(v.queued, est.start, est.reason), est.shown()

@@ -79,7 +79,8 @@ func (g *guest) showAttempt(job *tuttiv1.Job, a *attempt) {
 	s.State, s.Start = tuttiv1.State_STATE_PROMISED, core.Time(a.report.Start).Seconds()
 	job.Runs = g.runsOf(a.report)
 	var silence *tuttiv1.Silence
-	for _, run := range a.report.Pieces {
+	for piece, run := range a.report.Pieces {
+		s.Portions = jobspec.WithPortion(s.Portions, piece, run.Portion)
 		s.Nodes, silence = append(s.Nodes, run.Nodes), jobspec.JoinSilences(silence, jobspec.Unknown(run, g.env.Now()))
 		if run.Started != 0 {
 			s.State, s.Cause, s.Reason = tuttiv1.State_STATE_RUNNING, 0, ""

@@ -102,7 +102,8 @@ func Stopped(run *wire.RunStatus) core.Time {
 // DateRequeue says in a history's last event when the last of an attempt's runs stopped, and what they had.
 func DateRequeue(history []*tuttiv1.Event, runs ...*wire.RunStatus) {
 	event := history[len(history)-1]
-	for _, run := range runs {
+	for piece, run := range runs {
+		event.Portions = WithPortion(event.Portions, piece, run.GetPortion())
 		event.Cpus, event.Gpus = append(event.Cpus, run.GetAllCpus()), append(event.Gpus, run.GetAllGpus())
 		if run.GetStarted() != 0 {
 			event.Ended = max(event.Ended, min(Stopped(run).Seconds(), event.At))

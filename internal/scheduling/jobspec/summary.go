@@ -123,3 +123,20 @@ func ExitOf(job *tuttiv1.Job) *int32 {
 	}
 	return nil
 }
+
+// ShowEarlierSizes gives a job that finished before it could run again the CPUs and GPUs of its last run, on which its charge rests.
+func ShowEarlierSizes(s *tuttiv1.Summary, history []*tuttiv1.Event) {
+	some := func(cpus int64) bool { return cpus > 0 }
+	if slices.ContainsFunc(s.Cpus, some) {
+		return
+	}
+	for _, event := range slices.Backward(history) {
+		if !slices.ContainsFunc(event.Cpus, some) {
+			continue
+		}
+		if event.Where == "" || event.Where == s.Where { // Those of another choice would mislead.
+			s.Cpus, s.Gpus, s.Portions = slices.Clone(event.Cpus), slices.Clone(event.Gpus), slices.Clone(event.Portions)
+		}
+		return
+	}
+}

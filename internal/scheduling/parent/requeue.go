@@ -36,8 +36,10 @@ func (r *runner) requeue(w *workflow, v verdict) {
 	if w.menu != nil {
 		event.Where = w.summary.Where
 	}
-	for _, run := range runs {
+	for i, run := range runs {
+		nodes := w.spec.Pieces[i].Nodes
 		event.Nodes = append(event.Nodes, run.GetNodes())
+		event.NodeSeconds = append(event.NodeSeconds, jobspec.Used(nodes, run)-jobspec.Excess(nodes, run, until))
 	}
 	r.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, until)
 	r.noteLoss(w, until)

@@ -71,8 +71,8 @@ func (p *Parent) withSilence(w *workflow, summary *tuttiv1.Summary) *tuttiv1.Sum
 	summary = proto.CloneOf(summary)
 	jobspec.ShowUnknown(summary, silence)
 	if summary.Nodes == nil {
-		for _, run := range w.runs() {
-			summary.Nodes = append(summary.Nodes, run.GetNodes())
+		for piece, run := range w.runs() {
+			summary.Nodes, summary.Portions = append(summary.Nodes, run.GetNodes()), jobspec.WithPortion(summary.Portions, piece, run.GetPortion())
 		}
 	}
 	return summary

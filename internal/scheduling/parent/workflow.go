@@ -186,8 +186,8 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	g.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
-		for _, run := range w.runs() {
-			s.Nodes = append(s.Nodes, run.GetNodes())
+		for piece, run := range w.runs() {
+			s.Nodes, s.Portions = append(s.Nodes, run.GetNodes()), jobspec.WithPortion(s.Portions, piece, run.GetPortion())
 		}
 	case jobspec.Finished(s.State):
 	case g.fencedLoss(w.id) != nil:
