@@ -34,7 +34,11 @@ func TestATerminalInAJobDropsNoOption(t *testing.T) {
 	try("--relative=1", "", 0, "on "+nodes[1])
 	try("--exclude="+job.Runs[0].Nodes, "", 1, "none of the job's nodes")
 	try("--multi-prog", "", 1, "--multi-prog cannot be honoured")
-	try("--output=file", "", 0, "--output is ignored")
+	try("--output=file", "", 1, "--output does not go with --pty")
+	try("--gres=gpu:3", "", 1, "GPUs other than the job's")
+	try("--gres=none", `echo "sees ${CUDA_VISIBLE_DEVICES-all}."`, 0, "sees .")
+	s.wantFrom(s.atLogin(strings.Fields("srun -p ash -t 1 -o file --pty true")...), 1, "--output does not go with --pty")
+	s.wantFrom(s.atLogin("srun", "--jobid", fmt.Sprint(job.Summary.Id), "--pty", "true"), 1, "--pty is for one task")
 	try("--time=1", "sleep 600", 143, "time limit")
 }
 

@@ -17,6 +17,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
+	"tutti/internal/text/hostlist"
 	"tutti/internal/text/term"
 )
 
@@ -96,7 +97,7 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 }
 
 // addEarlier works out the files of a run or a stage-in, which the scheduler does not name.
-// It passes over those that are not there, such as one that is named after a node.
+// It passes over those that are not there.
 func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	pieces := job.Spec.GetPieces()
 	for i, piece := range pieces {
@@ -105,7 +106,7 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 		}
 		add := func(name string, to io.Writer) {
 			if piece.Script.Patterns {
-				name = jobenv.ExpectedName(name, job.Summary, restarts)
+				name = jobenv.ExpectedNameOn(lastHost(job.History, i), name, job.Summary, restarts)
 			}
 			path := jobenv.Within(piece.Script.Dir, name)
 			if _, err := os.Stat(path); err == nil {
@@ -116,6 +117,25 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 		add(output, p.Stdout)
 		add(cmp.Or(piece.Script.Error, output), p.Stderr)
 	}
+}
+
+// lastHost returns the node on which a piece's script last started, if the history says.
+func lastHost(history []*tuttiv1.Event, piece int) (host string) {
+	var nodes string
+	running := false
+	for _, event := range history {
+		switch {
+		case jobspec.IsStart(event):
+			nodes, running = strings.TrimPrefix(event.Text, "started on "), true
+		case running && jobspec.IsRequeue(event):
+			if running = false; piece < len(event.Nodes) {
+				nodes = event.Nodes[piece]
+			}
+			sliced := hostlist.Naming(piece < len(event.Portions) && event.Portions[piece] != 0)
+			host = append(jobenv.NodeNames(sliced.ForScript(nodes)), "")[0]
+		}
+	}
+	return host
 }
 
 func (p *printer) add(at location, to io.Writer, whole *tuttiv1.Job) *file {

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,10 @@ import (
 const (
 	// nodePatience is how long a node may take to answer, and nodeRest how long one that did not is left alone.
 	nodePatience, nodeRest = 10 * time.Second, 5 * time.Second
+	// comparePatience is how long a node may take to say whether a file here is its own.
+	comparePatience = 2 * time.Second
 	// clockSlack allows for a file server's clock.
-	clockSlack = 5 * time.Minute
+	clockSlack = core.StartWindow
 )
 
 // A location is a path at a partner, or at this site if that is empty.
@@ -30,6 +33,9 @@ type source struct {
 	// request is nil if no node is known to have it. A file here that is older than written is another with its name.
 	request *tuttiv1.VisitRequest
 	written time.Time
+	// host is the node that wrote it. Compared is set once that has been asked about the file here, and other if it has another.
+	host            string
+	compared, other bool
 
 	visit *step.Visit
 	node  string
@@ -43,11 +49,12 @@ func (s *source) writtenBy(job uint64, piece int, run *tuttiv1.PieceRun) {
 	if started := time.Unix(0, int64(core.TimeOf(run.Started))); s.request == nil || started.After(s.written) {
 		s.close()
 		s.request, s.written = &tuttiv1.VisitRequest{Id: job, Piece: int32(piece), Files: true}, started
+		s.host, s.compared, s.other = append(jobenv.NodeNames(run.Nodes), "")[0], false, false
 	}
 }
 
 func (s *source) isHere() bool {
-	if s.visit != nil || s.partner != "" {
+	if s.visit != nil || s.partner != "" || s.other {
 		return false
 	}
 	if s.request == nil || s.path == os.DevNull {
@@ -59,6 +66,46 @@ func (s *source) isHere() bool {
 	}
 	_, _, err = jobenv.ReadOutput(s.path, nil, 0)
 	return !errors.Is(err, os.ErrPermission)
+}
+
+// compare asks the node whether the file here is the one that it wrote. If it cannot say, the file's date must do.
+// Mute has the nodes that have not answered, which are asked no more.
+func (s *source) compare(ctx context.Context, c *client.Client, mute map[string]bool) {
+	if s.compared || s.host == "" || mute[s.host] || s.path == os.DevNull || !s.isHere() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, comparePatience)
+	defer cancel()
+	behind := false
+	if s.open(ctx, c) == nil {
+		visit := s.visit
+		defer context.AfterFunc(ctx, func() { visit.Close() })()
+		s.other, behind = s.differs()
+	}
+	// One that is only behind may be shared, so it is compared again if the node goes.
+	if s.compared = !behind; !behind {
+		s.close()
+	}
+	mute[s.host] = ctx.Err() != nil
+}
+
+// differs compares the ends of the file here with the node's. A shared one may grow meanwhile.
+func (s *source) differs() (other, behind bool) {
+	buffer := make([]byte, tailBytes)
+	_, size, _ := jobenv.ReadOutput(s.path, nil, 0) // The next read fails too.
+	var theirSize int64
+	for _, offset := range []int64{0, max(0, size-tailBytes)} {
+		ours, _, err := jobenv.ReadOutput(s.path, buffer, offset)
+		if err != nil {
+			return false, false
+		}
+		var theirs []byte
+		if theirs, theirSize, err = s.visit.ReadFile(s.path, offset, tailBytes); err != nil || !bytes.HasPrefix(theirs, ours) {
+			return err == nil, false
+		}
+	}
+	_, size, err := jobenv.ReadOutput(s.path, nil, 0)
+	return false, err == nil && size < theirSize
 }
 
 // read is like [jobenv.ReadOutput].

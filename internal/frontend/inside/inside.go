@@ -32,6 +32,8 @@ type Request struct {
 	// Skip rules out so many of the first nodes, and Avoid those that it names.
 	Skip  int
 	Avoid []string
+	// Check, if it is set, may refuse the piece once that is known.
+	Check func(*tuttiv1.Piece, *tuttiv1.PieceRun) error
 	// Limit bounds the command's time, unless it is zero.
 	Limit time.Duration
 	// Warnings are shown before the command starts.
@@ -48,6 +50,9 @@ type Request struct {
 func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
 	id, piece, err := c.ResolvePiece(ctx, r.Job)
 	if err != nil {
+		return 1, err
+	}
+	if err := r.check(ctx, c, id, max(piece, 0)); err != nil {
 		return 1, err
 	}
 	if err := r.chooseNode(ctx, c, id, max(piece, 0)); err != nil {

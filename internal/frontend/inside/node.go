@@ -14,6 +14,17 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
+func (r *Request) check(ctx context.Context, c *client.Client, id uint64, piece int) error {
+	if r.Check == nil {
+		return nil
+	}
+	job, err := c.Peek(ctx, id)
+	if err != nil || piece >= min(len(job.Runs), len(job.Spec.GetPieces())) {
+		return err // Without one, the visit says why the job has no nodes.
+	}
+	return r.Check(job.Spec.Pieces[piece], job.Runs[piece])
+}
+
 // chooseNode settles on the first of a piece's nodes that the request allows.
 func (r *Request) chooseNode(ctx context.Context, c *client.Client, id uint64, piece int) error {
 	if r.Skip == 0 && r.Avoid == nil {

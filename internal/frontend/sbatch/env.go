@@ -120,10 +120,10 @@ func SplitExport(text string) (items []string) {
 }
 
 // variables describes one part. Like Slurm, it leaves out what was not asked for.
-func (o placement) variables(p part) []string {
+func (o placement) variables(p part, clusters []string) []string {
 	a, piece := &o.ask, o.Piece
 	env := []string{"SLURM_CLUSTER_NAME=" + piece.Cluster, "SLURM_JOB_PARTITION=" + cmp.Or(o.partition, piece.Cluster)}
-	if partitions := list(p["partition"].value); len(partitions) == 1 {
+	if partitions := list(p["partition"].value); len(partitions) == 1 && !slices.Contains(clusters, partitions[0]) {
 		env[1] = "SLURM_JOB_PARTITION=" + partitions[0]
 	}
 	tasks := a.tasksOn(piece)

@@ -134,3 +134,11 @@ func TestHetjobs(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverriddenPartitionIsNotToldToTheScript(t *testing.T) {
+	r := request("-t 1 -p basalt")
+	r.Args = append([]string{"-M", "fenwick"}, r.Args...)
+	if got := jobenv.Value(mustRead(t, r).Spec.Pieces[0].Script.Env, "SLURM_JOB_PARTITION"); got != "fenwick" {
+		t.Errorf("it is told %q", got)
+	}
+}

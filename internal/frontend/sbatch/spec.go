@@ -152,11 +152,11 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 			group = -1
 		}
 		r.reportUnmet(p, first)
-		spec.Pieces, variables[i] = append(spec.Pieces, first.Piece), first.variables(p)
+		spec.Pieces, variables[i] = append(spec.Pieces, first.Piece), first.variables(p, r.Site.Clusters)
 		for n, o := range placements[i] {
 			o.Tasks, o.CpusPerTask = int32(min(o.tasksOn(o.Piece), maxCount)), int32(o.cpusPerTask)
 			if n > 0 {
-				first.Or = append(first.Or, alternative(o.Piece, variables[i], o.variables(p), group))
+				first.Or = append(first.Or, alternative(o.Piece, variables[i], o.variables(p, r.Site.Clusters), group))
 			}
 		}
 	}

@@ -46,6 +46,9 @@ func OnItsOwn(args []string) (*Solo, error) {
 		if err := s.takeVariables(flags); err != nil {
 			return nil, err
 		}
+		if err := fitTerminal(flags); s.Terminal && err != nil {
+			return nil, err
+		}
 		args, s.Interrupts.First = args[len(args)-flags.NArg():], cmp.Or(s.Interrupts.First, replyOf(flags, true))
 		next := slices.Index(args, ":")
 		if next < 0 {

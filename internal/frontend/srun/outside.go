@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/inside"
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scripts/jobenv"
@@ -44,7 +45,7 @@ func FromOutside(args []string) (*inside.Request, error) {
 		r.Args = slices.Concat([]string{"srun"}, withoutJobID(options), command)
 		return r, nil
 	}
-	if err := cmp.Or(w.readNodes(), w.readModes(), w.fitTerminal()); err != nil {
+	if err := cmp.Or(w.readNodes(), w.readModes(), fitTerminal(flags)); err != nil {
 		return nil, err
 	}
 	r.Skip, r.Avoid, r.Limit, r.Warnings = w.Relative, w.Exclude, w.Limit, w.warnings
@@ -56,6 +57,12 @@ func FromOutside(args []string) (*inside.Request, error) {
 	}
 	if err := CheckTerminal(command, several); err != nil {
 		return nil, err
+	}
+	r.Check = func(piece *tuttiv1.Piece, run *tuttiv1.PieceRun) error {
+		return w.fitTerminalTo(piece, run, command, id != own)
+	}
+	if w.GPUs.None && !w.GPUs.Asks() {
+		r.Env = append(r.Env, "CUDA_VISIBLE_DEVICES=", "ZE_AFFINITY_MASK=")
 	}
 	if r.Args, r.Role = command, jobenv.AsTask; len(nodes) == 1 {
 		r.Node = nodes[0]

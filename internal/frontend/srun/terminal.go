@@ -6,6 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scripts/jobenv"
 )
 
 var (
@@ -24,18 +29,30 @@ func CheckTerminal(command []string, several bool) error {
 	return nil
 }
 
-// fitTerminal refuses what any step would, and warns of what a task on a terminal does without.
-func (w *words) fitTerminal() error {
+// fitTerminal refuses the options that a task on a terminal cannot honour. Alone, it is a whole MPI world of any kind.
+func fitTerminal(flags *pflag.FlagSet) error {
 	for _, o := range []option{
-		{names: "input output error label", warning: "the task's streams are the terminal"},
-		{names: "gpus gpus-per-node gpus-per-task ntasks-per-gpu gres tres-per-task gpu-bind", warning: "the task sees all of the job's GPUs on its node"},
-		{names: "mpi", warning: "the task joins no MPI world"},
+		{names: "input output error label", refusal: "the task's streams are the terminal"},
+		{names: "gpu-bind", refusal: seesAllGPUs},
 	} {
 		for name := range strings.FieldsSeq(o.names) {
-			if w.flags.Changed(name) {
-				w.warn(fmt.Sprintf("--%s is ignored with --pty: %s", name, o.warning))
+			if flags.Changed(name) {
+				return fmt.Errorf("--%s does not go with --pty: %s", name, o.refusal)
 			}
 		}
 	}
-	return w.refusal
+	return nil
+}
+
+const seesAllGPUs = "the task sees all of the job's GPUs on its node"
+
+// fitTerminalTo refuses a line that, in this piece of a job, stands for several tasks or for only some of the GPUs.
+// A caller in the job inherits its size from its own variables, and not from the piece.
+func (w *words) fitTerminalTo(piece *tuttiv1.Piece, run *tuttiv1.PieceRun, command []string, inherits bool) error {
+	nodes := max(1, len(jobenv.NodeNames(run.Nodes)))
+	g := w.GPUs
+	if asked := max(g.Total, g.PerNode, g.PerTask, min(g.TasksPer, 1)); asked > 0 && asked != int(piece.Gpus) && asked != int(run.Gpus)/nodes {
+		return fmt.Errorf("a number of GPUs other than the job's does not go with --pty: %s", seesAllGPUs)
+	}
+	return CheckTerminal(command, inherits && w.Tasks == 0 && (piece.Tasks > 1 || w.nodes+w.include == "" && nodes > 1))
 }

@@ -115,8 +115,13 @@ func MeantAsPattern(name string) bool {
 
 // ExpectedName is FileName for the script of a job that has not started, and so has no node.
 func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string {
+	return ExpectedNameOn("%N", pattern, job, restarts)
+}
+
+// ExpectedNameOn is ExpectedName for a script whose node is known.
+func ExpectedNameOn(node, pattern string, job *tuttiv1.Summary, restarts uint32) string {
 	task := &wire.Task{Name: job.Name, User: job.User, ArrayId: job.ArrayId, ArrayIndex: job.ArrayIndex}
-	return FileName(pattern, &wire.StartShare{Job: job.Id, Attempt: restarts + 1, Task: task}, Place{Step: -1, Node: "%N"})
+	return FileName(pattern, &wire.StartShare{Job: job.Id, Attempt: restarts + 1, Task: task}, Place{Step: -1, Node: node})
 }
 
 // UsualOutput names the output file of a script that names none. Piece is its name or index.

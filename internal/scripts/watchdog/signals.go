@@ -165,11 +165,18 @@ func (s *signaller) choose(target tuttiv1.Signal_Target, first int) (chosen []st
 		case roles[p.pid] != ownersRole:
 		case target == tuttiv1.Signal_TARGET_SCRIPT && roles[p.parent] == visitRole && plays(p.pid, jobenv.AsCommand):
 			return []stat{p}
+		case relaysSignals(p.pid):
 		case inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL:
 			chosen = append(chosen, p)
 		}
 	}
 	return chosen
+}
+
+// relaysSignals reports whether a process is one of Open MPI's launchers, which would give its ranks a second copy.
+func relaysSignals(pid int) bool {
+	program, _ := os.Readlink(fmt.Sprint("/proc/", pid, "/exe")) // One that has ended relays nothing.
+	return slices.Contains([]string{"orted", "orterun", "prted", "prte", "prterun"}, filepath.Base(program))
 }
 
 // SignalScripts signals the first process of each script in dir that has started. It needs no agent.

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestOutputIsNotThatOfARecentLocalFile(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, "echo from the job")
+	spec.Pieces[0].Script.Output = "log"
+	id := s.submit(spec).Id
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	for _, local := range []string{"echo stale", "true"} {
+		cmd := s.apart(s.visitor("output", id))
+		for i, word := range cmd.Args {
+			cmd.Args[i] = strings.NewReplacer("-d yesterday", "", "echo stale", local).Replace(word)
+		}
+		s.wantFrom(cmd, 0, "from the job")
+	}
+}
+
+func TestReportsOfAJobThatIsCancelledAfterRequeues(t *testing.T) {
+	for pieces := 1; pieces <= 2; pieces++ {
+		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
+			s := newSite(t)
+			const script = `trap 'sleep 3; exit 1' TERM; echo run $TUTTI_ATTEMPT; echo >began$TUTTI_ATTEMPT-$TUTTI_PIECE; sleep 600 & wait`
+			spec := s.spec(1, time.Hour, []string{script, script}[:pieces]...)
+			spec.Pieces[0].Script.Output, spec.Pieces[0].Script.Patterns = "on-%N", true
+			id := s.submit(spec).Id
+			for i, verb := range []string{"requeue", "requeuehold"} {
+				for piece := range pieces {
+					s.read(fmt.Sprint("began", i+1, "-", piece))
+				}
+				s.await(id, "its start", inState(tuttiv1.State_STATE_RUNNING))
+				s.says(0, "scontrol", verb, fmt.Sprint(id))
+			}
+			s.await(id, "the hold", func(job *tuttiv1.Job) bool { return job.Attempt-job.FalseStarts > 2 })
+			must(s.client.Cancel(s.ctx, id))(t)
+			job := s.finish(id, tuttiv1.State_STATE_CANCELLED)
+			s.wantFrom(s.visitor("output", "--only-piece=0", id), 0, "run 2")
+			if len(job.Summary.Cpus) != pieces {
+				t.Fatalf("it has the CPUs %v", job.Summary.Cpus)
+			}
+			recorded, shown := 0.0, 0.0
+			for _, event := range job.History {
+				for _, seconds := range event.NodeSeconds {
+					recorded += seconds
+				}
+			}
+			for piece, cpus := range job.Summary.Cpus {
+				for word := range strings.FieldsSeq(s.says(0, "sacct", "-nPD", "-j", fmt.Sprint(id, "+", piece), "-o", "CPUTimeRAW")) {
+					shown += must(strconv.ParseFloat(word, 64))(t) / float64(cpus)
+				}
+			}
+			// Each of the two runs is in whole seconds.
+			if billed := job.Summary.NodeSeconds; math.Abs(shown-billed) > 2*float64(pieces) || math.Abs(recorded-billed) > 1 {
+				t.Errorf("it is billed %v node-seconds; its history has %v, and sacct %v", billed, recorded, shown)
+			}
+		})
+	}
+}
+
+func TestAMachinesNameFindsWhatRunsOnItsSlices(t *testing.T) {
+	s := newSiteFrom(t, slicedInto(4))
+	job, workflow := s.running(small(1, 50*time.Second, "ash")), s.running(small(1, 50*time.Second, "ash", "birch"))
+	for _, id := range []uint64{job.Summary.Id, workflow.Summary.Id} {
+		s.wantFrom(s.atLogin("squeue", "-h", "-w", "ash[1-4]", "-o", "%A"), 0, fmt.Sprint(id))
+	}
+}
