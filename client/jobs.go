@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,18 +21,33 @@ import (
 // submissions with one key make one job. If spec has no key, Submit sends a copy
 // with a random one, which an [Error] reports.
 func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
-	return c.SubmitFrom(ctx, spec, 0)
+	return c.submit(ctx, spec, 0, false)
 }
 
 // SubmitFrom is Submit for a spec that is worked out afresh for each try. Origin is a digest of what
 // it is worked out from. Tries with one key and one origin are the same job, even if their specs differ.
+// The caller must first have looked for the key, with [Client.Canvass].
 func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64) (*tuttiv1.Summary, error) {
+	return c.submit(ctx, spec, origin, true)
+}
+
+func (c *Client) submit(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64, sought bool) (*tuttiv1.Summary, error) {
 	spec, err := c.completed(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	for spec = keyedSpec(spec); ; {
-		response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
+	spec = keyedSpec(spec)
+	bound := c.route(ctx)(spec)
+	for began, turns := time.Now(), 0; ; turns++ {
+		if turns > 1 { // Two tries are turning each other back.
+			sleep(ctx, mathrand.N(min(time.Since(began), 2*canvassPatience)))
+		}
+		if turns > 0 || !sought {
+			if job, err := c.seek(ctx, spec, origin, bound); job != nil || err != nil {
+				return job, err
+			}
+		}
+		response, err := call(ctx, bound, writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
 		failure, failed := errors.AsType[*Error](err)
 		if !failed || failure.stale == nil {
 			return response.GetJob(), withKey(err, spec.Key)
@@ -51,6 +67,12 @@ func afterRefusals(spec *tuttiv1.JobSpec, stale *tuttiv1.StaleTry) *tuttiv1.JobS
 // Each keeps its own keys. The response lacks a job only if all have said that there is none.
 // If some are silent, what the others said comes with the error.
 func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, schedulers []string) (*tuttiv1.SubmitResponse, error) {
+	return c.recall(ctx, request, schedulers, (*scheduler).recall)
+}
+
+func (c *Client) recall(ctx context.Context, request *tuttiv1.SubmitRequest, schedulers []string,
+	ask func(*scheduler, context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error),
+) (*tuttiv1.SubmitResponse, error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	request = &tuttiv1.SubmitRequest{Spec: request.Spec, Origin: request.Origin, BoundFor: request.BoundFor, Recall: true}
@@ -60,7 +82,7 @@ func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 		if err != nil {
 			return nil, err
 		}
-		response, err := call(ctx, s, reads, api.Submit, request)
+		response, err := ask(s, ctx, request)
 		switch {
 		case response.GetJob() != nil:
 			found()

@@ -46,6 +46,8 @@ type scheduler struct {
 	detour   detour
 	// dropped is set once the directory no longer has it.
 	dropped atomic.Bool
+	// silent is when it let a question about a key go unanswered, unless it has answered one since.
+	silent atomic.Pointer[time.Time]
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {

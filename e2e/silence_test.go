@@ -98,7 +98,7 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 		t.Errorf("%s died at %v, but the silence is %v", lost.node, died, silence)
 	}
 	shell := s.slurmShell()
-	if listed, code := shell("squeue -h -o '%t %r'"); code != 1 || listed != "UN NodeNotResponding\nUN NodeNotResponding\n" {
+	if listed, code := shell("squeue -h -o '%t %r'"); code != 0 || listed != "UN NodeNotResponding\nUN NodeNotResponding\n" {
 		t.Errorf("squeue gave %q, with code %d", listed, code)
 	}
 	s.within("the death of the partner", died, s.deathOf(partner.pids[:1]), nodeTimeout+aloneLimit)

@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 )
 
 func TestOutputIsNotThatOfARecentLocalFile(t *testing.T) {
@@ -72,5 +76,29 @@ func TestAMachinesNameFindsWhatRunsOnItsSlices(t *testing.T) {
 	job, workflow := s.running(small(1, 50*time.Second, "ash")), s.running(small(1, 50*time.Second, "ash", "birch"))
 	for _, id := range []uint64{job.Summary.Id, workflow.Summary.Id} {
 		s.wantFrom(s.atLogin("squeue", "-h", "-w", "ash[1-4]", "-o", "%A"), 0, fmt.Sprint(id))
+	}
+}
+
+func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
+	s := newSite(t)
+	for key := range 20 {
+		specs := []*tuttiv1.JobSpec{s.spec(1, time.Minute, "true"), s.spec(1, time.Minute, "true"), s.spec(1, time.Minute, "true", "true")}
+		specs[1].Pieces[0].Cluster = "birch"
+		errs := make([]error, len(specs))
+		var all sync.WaitGroup
+		for i, spec := range specs {
+			spec.Key, spec.Begin = fmt.Sprint(key), float64(time.Now().Add(time.Hour).Unix())
+			all.Go(func() {
+				if i == key%4 {
+					errs[i] = s.client.SubmitBatch(s.ctx, specs[i:i+1])[0].Err
+				} else {
+					_, errs[i] = s.client.Submit(s.ctx, spec)
+				}
+			})
+		}
+		all.Wait()
+		if left := slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, client.ErrRefused) }); len(left) != 1 || left[0] != nil {
+			t.Fatalf("of three jobs with one key, those that were not refused gave %v", left)
+		}
 	}
 }

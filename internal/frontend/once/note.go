@@ -53,10 +53,18 @@ func (n *Note) Reach(stage Stage) {
 
 // Take returns a note of an earlier try on some subject, if no other command has it, or else a new one.
 func Take(subject ...string) *Note {
+	if n := Earlier(subject...); n != nil {
+		return n
+	}
+	return New(subject...)
+}
+
+// Earlier is Take, but returns nil in place of a new note.
+func Earlier(subject ...string) *Note {
 	n := &Note{host: hostMark()}
 	dir, prefix, err := placeOf(subject)
 	if err != nil || n.host == "" {
-		return New(subject...)
+		return nil
 	}
 	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
 	for _, entry := range entries {
@@ -71,7 +79,7 @@ func Take(subject ...string) *Note {
 			return n
 		}
 	}
-	return New(subject...)
+	return nil
 }
 
 // New returns a note with a key of its own.
@@ -174,4 +182,14 @@ func (n *Note) Leave() error {
 	}
 	defer n.file.Close()
 	return os.Rename(n.stem+n.host, n.stem)
+}
+
+// CanKeep returns an error if the user's cache takes no notes, so that an earlier try may have left none.
+func CanKeep() error {
+	const writable = 2
+	dir, _, err := placeOf(nil)
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError(dir, syscall.Access(dir, writable))
 }

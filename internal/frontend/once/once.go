@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -31,6 +32,15 @@ func Origin(words ...string) uint64 {
 	dir, _ := os.Getwd() // A command that needs it has failed already.
 	self, env := jobenv.Self(), slices.DeleteFunc(sbatch.Inheritable(os.Environ()), namesThisHost)
 	return jobspec.Origin(append(slices.Clip(words), dir, fmt.Sprint(self.Umask, self.Gid), sbatch.UmaskIn(os.Environ())), env)
+}
+
+// FormerOrigin is the Origin by which notes and keys of format 6 go.
+func FormerOrigin(words ...string) uint64 {
+	dir, _ := os.Getwd() // A command that needs it has failed already.
+	process := &tuttiv1.Script{}
+	jobenv.Self().Give(process, jobspec.LimitNames)
+	inherited, _ := proto.MarshalOptions{Deterministic: true}.Marshal(process) // It has only numbers and our own names.
+	return jobspec.FormerOrigin(append(slices.Clip(words), dir, string(inherited), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
 }
 
 // namesThisHost matches the HOST that some shells set, but not a user's own.
@@ -79,7 +89,7 @@ func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 		return job, nil
 	}
 	if t.Past == Unused && t.ShowsKey && errors.Is(err, client.ErrUnknown) {
-		_, _ = t.canvass(context.WithoutCancel(ctx), c) // It only tells the others where the key has gone.
+		_, _ = c.Canvass(context.WithoutCancel(ctx), t.question()) // It only tells the others where the key has gone.
 	}
 	failure, ok := errors.AsType[*client.Error](err)
 	if !ok || t.Past < Unanswered || !t.leavesOpen(failure) {

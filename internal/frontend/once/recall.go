@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -13,16 +12,13 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// canvassPatience is the longest wait for a scheduler that is not thought to have the job.
-const canvassPatience = 2 * time.Second
-
 // recall returns the job that an earlier try has made. Every scheduler is asked, and those that this try is not bound for
 // note where it is. One must answer if this command could have led to it, or another says that a try was bound for it.
 func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
 	if t.Past == Unused {
 		return nil, nil
 	}
-	found, err := t.canvass(ctx, c)
+	found, err := c.Canvass(ctx, t.question())
 	if found != nil && found.Job == nil {
 		found, err = c.Recall(ctx, t.question(), t.suspects(found.Tried))
 	}
@@ -41,20 +37,6 @@ func (t Try) question() *tuttiv1.SubmitRequest {
 		request.BoundFor = schedulerOf(t.Spec)
 	}
 	return request
-}
-
-// canvass asks every scheduler, and leaves the command most of its time. A simulated job does no work that could be done twice.
-func (t Try) canvass(ctx context.Context, c *client.Client) (*tuttiv1.SubmitResponse, error) {
-	if t.Spec.Runtime != nil {
-		return &tuttiv1.SubmitResponse{}, nil
-	}
-	patience := canvassPatience
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/4)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return c.Recall(ctx, t.question(), append(c.ClusterNames(), site.ParentName))
 }
 
 // suspects returns the schedulers that must answer. Submitting the job asks the one for which it is bound.

@@ -36,8 +36,9 @@ const (
 	summed
 	// single values differ from node to node.
 	single
-	// showsState fields cannot be filled for a job whose state is not known.
+	// These two decide whether a listing can have a job whose state is not known.
 	showsState
+	showsReason
 	// The rest say what must be fetched besides a listing.
 	needsEstimate
 	needsCPUs

@@ -40,17 +40,28 @@ func (c *command) takeIntent() intent {
 	return unsaid
 }
 
-// takeNote returns that of an equal command which had no answer, or else a new one.
-func (c *command) takeNote(clock *time.Timer, origin uint64, meant intent) (*once.Note, once.Past) {
-	// Two jobs that give the same command each mean a job of their own.
-	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(origin)}
-	once.Outwait(noteLifetime, func() { clock.Reset(patience) }, subject...)
-	switch note := once.Take(subject...); {
-	case !note.Earlier:
-		return note, once.Unused
-	case meant == asNew:
+// takeNote returns that of an equal command which had no answer, or else a new one. It gives the try its origin.
+func (c *command) takeNote(clock *time.Timer, try *once.Try, meant intent) (*once.Note, once.Past) {
+	subject := func(origin uint64) []string {
+		// Two jobs that give the same command each mean a job of their own.
+		return []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(origin)}
+	}
+	words := append([]string{try.Trail.Script}, c.args...)
+	origin := once.Origin(words...)
+	var note *once.Note
+	for _, try.Origin = range []uint64{origin, once.FormerOrigin(words...)} {
+		once.Outwait(noteLifetime, func() { clock.Reset(patience) }, subject(try.Origin)...)
+		if note = once.Earlier(subject(try.Origin)...); note != nil {
+			break
+		}
+	}
+	if note != nil && meant == asNew {
 		note.Drop()
-		return once.New(subject...), once.Unused
+	}
+	switch {
+	case note == nil, meant == asNew:
+		try.Origin = origin
+		return once.New(subject(origin)...), once.Unused
 	case meant == asRepeat, note.Stage == once.Warned && !note.Old:
 		// A tool that knows of neither option can only insist. No other command has given it that job.
 		return note, once.Unanswered
@@ -63,8 +74,12 @@ func (c *command) takeNote(clock *time.Timer, origin uint64, meant intent) (*onc
 // job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
 // With the job comes the note, which must stay until the user has the id.
 func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Try, meant intent) (*tuttiv1.Summary, *once.Note, error) {
-	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
-	note, past := c.takeNote(clock, try.Origin, meant)
+	note, past := c.takeNote(clock, &try, meant)
+	if meant == asRepeat && past == once.Unused {
+		if err := once.CanKeep(); err != nil {
+			return nil, nil, fmt.Errorf("--repeat cannot find an earlier try without a cache that you can write: %w\nLook for the job with sacct before you submit it again", err)
+		}
+	}
 	try.Spec.Key, try.Past = note.Key, past
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()

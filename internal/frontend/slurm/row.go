@@ -48,7 +48,7 @@ var (
 	// run again, so a final state would mislead.
 	completing = state{"COMPLETING", "CG"}
 	requeued   = state{"REQUEUED", "RQ"}
-	// unknown is not Slurm's. Tools may take such a word for the job's end, so a command that prints it fails.
+	// unknown is not Slurm's, and is printed only beside its reason.
 	unknown = state{"UNKNOWN", "UN"}
 )
 

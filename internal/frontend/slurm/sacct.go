@@ -80,7 +80,9 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.noteUnknown(&s, rows, l.traits())
+		if err := s.refuseToGuess(rows, l.traits()); err != nil {
+			return err
+		}
 		if !*unfolded {
 			rows = folded(rows)
 		}
@@ -195,7 +197,7 @@ func accountingFields(unit string) fields[row] {
 		word("Partition", "", 0, (*row).partition),
 		word("Cluster", "", 0, func(r *row) string { return r.cluster }),
 		word("State", "", showsState, func(r *row) string { return r.shownState().long }),
-		word("Reason", "", needsEstimate, (*row).reason).wide(22),
+		word("Reason", "", needsEstimate|showsReason, (*row).reason).wide(22),
 		word("ExitCode", "", whole, (*row).exitStatus).wide(8),
 		// It is the highest of the steps', which are not recorded.
 		fixed[row]("DerivedExitCode", "", "").wide(15),

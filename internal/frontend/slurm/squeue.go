@@ -66,7 +66,7 @@ func (c *command) squeue(ctx context.Context) error {
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		rows, err := c.queue(ctx, &s, l.traits()|order.traits(), !*unfolded)
+		rows, err := c.queue(ctx, &s, l.traits()|order.traits()&^(showsState|showsReason), !*unfolded)
 		if usual {
 			// An ended piece has no nodes. It stays only if its job would otherwise seem to be gone.
 			rows = slices.DeleteFunc(rows, (*row).outlived)
@@ -102,7 +102,9 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 		return nil, errNoSuchJob
 	}
 	rows := s.rows(c, jobs, func(r *row) bool { return slices.Contains(s.states, r.state()) || s.cannotJudge(r) })
-	c.noteUnknown(s, rows, needs)
+	if err := s.refuseToGuess(rows, needs); err != nil {
+		return nil, err
+	}
 	if fold {
 		rows = folded(rows)
 	}
@@ -131,8 +133,8 @@ func queueFields(exact bool) fields[row] {
 		word("Cluster", "CLUSTER", 0, func(r *row) string { return r.cluster }),
 		word("t StateCompact", "ST", showsState, func(r *row) string { return r.shownState().short }),
 		word("T State", "STATE", showsState, func(r *row) string { return r.shownState().long }),
-		word("r Reason", "REASON", needsEstimate, (*row).reason),
-		word("R ReasonList", "NODELIST(REASON)", needsEstimate, (*row).hostsOrReason),
+		word("r Reason", "REASON", needsEstimate|showsReason, (*row).reason),
+		word("R ReasonList", "NODELIST(REASON)", needsEstimate|showsReason, (*row).hostsOrReason),
 		word("N NodeList", "NODELIST", 0, (*row).hosts),
 		word("B BatchHost", "EXEC_HOST", 0, (*row).firstHost),
 		count("D NumNodes", "NODES", 0, (*row).nodeCount),

@@ -1,6 +1,9 @@
 package slurm
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/frontend/once"
 )
 
 func cutOff(id uint64) *tuttiv1.Summary {
@@ -20,17 +25,12 @@ func TestAListingFailsRatherThanGuessAState(t *testing.T) {
 	silent := runningOn(1001, "basalt")
 	silent.State, silent.Nodes, silent.Silence = tuttiv1.State_STATE_UNKNOWN, []string{"n0001"}, &tuttiv1.Silence{Nodes: "n0001"}
 	r := newRig(t, silent, runningOn(2001, "basalt"), cutOff(7000))
-	for line, want := range map[string]string{
-		"squeue -h -j 1001,2001 -S i -o %T": "UNKNOWN\nRUNNING\n",
-		"sacct -nP -j 1001 -o State":        "UNKNOWN\n",
-		"scontrol show job 1001":            "JobState=UNKNOWN ",
-		"squeue -h -t PD -o %i":             "7000\n",
-	} {
-		if got, said, code := r.run(line); !strings.Contains(got, want) || code != 1 || !strings.Contains(said, "is unavailable") {
-			t.Errorf("%s printed %q, said %q and exited with %d", line, got, said, code)
-		}
+	for _, line := range []string{"squeue -h -j 1001,2001 -o %T", "sacct -nP -j 1001 -o State", "squeue -h -t PD -o %i"} {
+		r.fails(line, 1, "is unavailable")
 	}
-	r.prints("squeue -h -S i -o %i", "1001", "2001", "7000")
+	r.prints("squeue -h -j 1001 -o %t~%r", "UN NodeNotResponding")
+	r.prints("sacct -nP -j 1001 -o State,Reason", "UNKNOWN|NodeNotResponding")
+	r.prints("squeue -h -o %i", "2001", "1001", "7000")
 	r.prints("squeue -h -j 2001 -o %t", "R")
 }
 
@@ -89,4 +89,33 @@ func TestAJobsRunsAddUpToItsCharge(t *testing.T) {
 	r.prints("sacct -nPD -j 1001 -o CPUTimeRAW", "440", "1300")
 	r.prints("sacct -nPD -j 2001 -o CPUTimeRAW", "440", "0")
 	r.prints("sacct -nP -j 2001 -o CPUTimeRAW", "440")
+}
+
+func TestARepeatFindsANoteOfFormat6(t *testing.T) {
+	r := newRig(t)
+	origin := once.FormerOrigin(append([]string{"#!/bin/sh\ntrue\n"}, strings.Fields(sameOptions)...)...)
+	note := once.New("ann", os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(origin))
+	if err := note.Leave(); err != nil {
+		t.Fatal(err)
+	}
+	r.keys = []string{note.Key}
+	r.prints("sbatch --repeat "+sameOptions, "1001")
+	r.prints("sbatch "+sameOptions, "2001")
+}
+
+func TestARepeatWithNoCacheMakesNoJob(t *testing.T) {
+	r := newRig(t)
+	t.Setenv("XDG_CACHE_HOME", os.DevNull)
+	r.prints("sbatch "+sameOptions, "1001")
+	r.fails("sbatch --repeat "+sameOptions, 1, "without a cache")
+}
+
+func TestAThirdEqualSbatchThatIsMeantAsANewJobMakesOne(t *testing.T) {
+	r := afterAnUnprintedID(t)
+	r.fails("sbatch "+sameOptions, 1, "made job 1001")
+	var wrong error
+	if id, _, code := r.run("sbatch " + sameOptions); code == 0 && id == "1001\n" {
+		wrong = errors.New("it succeeded with the first command's job")
+	}
+	knownbug.Expect(t, "E14", wrong)
 }

@@ -10,11 +10,14 @@ func (s *selection) cannotJudge(r *row) bool {
 	return r.mayBeQueued() && slices.Contains(s.states, pending) != slices.Contains(s.states, running)
 }
 
-// noteUnknown has the command fail once it has printed its rows, if they rest on a state that is not known.
-func (c *command) noteUnknown(s *selection, rows []*row, needs trait) {
-	if i := slices.IndexFunc(rows, func(r *row) bool { return needs&showsState != 0 && r.shownState() == unknown || s.cannotJudge(r) }); i >= 0 {
-		c.incomplete = unknownState(rows[i])
+// refuseToGuess fails a listing that rests on a state which is not known, unless it has the reason, which says so.
+// Tools that read the state alone may take a word that is not Slurm's for the job's end, but they all outlast a failure.
+func (s *selection) refuseToGuess(rows []*row, shown trait) error {
+	i := slices.IndexFunc(rows, func(r *row) bool { return shown&showsState != 0 && r.shownState() == unknown || s.cannotJudge(r) })
+	if i < 0 || shown&showsReason != 0 {
+		return nil
 	}
+	return fmt.Errorf("%w\nAdd the field Reason to list such jobs too", unknownState(rows[i]))
 }
 
 func unknownState(r *row) error {

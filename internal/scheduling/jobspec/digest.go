@@ -72,7 +72,11 @@ func detailsDigest(spec *tuttiv1.JobSpec) uint64 {
 
 // Origin digests a command for a SubmitRequest: its words, among which are the files that it read, and its environment.
 func Origin(words, env []string) uint64 {
-	env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return startsAs(entry, ofLoginHost) })
+	return FormerOrigin(words, slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return startsAs(entry, ofLoginHost) }))
+}
+
+// FormerOrigin is the Origin of format 6, in which a login host's variables count.
+func FormerOrigin(words, env []string) uint64 {
 	return digest(appendVariables(fmt.Appendf(nil, "%q", words), ownVariables(env)))
 }
 

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
+)
+
+// Each scheduler keeps its own keys. A try states how often its scheduler has refused the key, and
+// between learning that and submitting, it has every other scheduler count a refusal. So of two tries
+// that are bound for different schedulers, one finds the other's job, or is turned back to look again.
+
+const (
+	// canvassPatience is the longest wait for a scheduler that is not thought to have the job.
+	canvassPatience = 2 * time.Second
+	// One that has let that pass gets only silentPatience, for as long as silentMemory.
+	silentPatience, silentMemory = 200 * time.Millisecond, 30 * time.Second
+)
+
+// Canvass is [Client.Recall] on every scheduler that answers soon, and leaves the caller most of its time.
+// A simulated job does no work that could be done twice, so none is asked about it.
+func (c *Client) Canvass(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
+	if request.Spec.Runtime != nil {
+		return &tuttiv1.SubmitResponse{}, nil
+	}
+	patience := canvassPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.recall(ctx, request, append(c.ClusterNames(), site.ParentName), (*scheduler).recallBriefly)
+}
+
+func (s *scheduler) recall(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
+	return call(ctx, s, reads, api.Submit, request)
+}
+
+func (s *scheduler) recallBriefly(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
+	patience := canvassPatience
+	if since := s.silent.Load(); since != nil && time.Since(*since) < silentMemory {
+		patience = silentPatience
+	}
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := s.recall(brief, request)
+	if !errors.Is(err, ErrUnavailable) {
+		s.silent.Store(nil)
+	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		s.silent.Store(new(time.Now()))
+	}
+	return response, err
+}
+
+// seek returns the job that a caller's own key has made on any scheduler. One must answer if a try was bound for it.
+func (c *Client) seek(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64, bound *scheduler) (*tuttiv1.Summary, error) {
+	if spec.FreshKey || encodable(spec) != nil {
+		return nil, nil //nolint:nilerr // Submitting it says what is wrong.
+	}
+	question := &tuttiv1.SubmitRequest{Spec: spec, Origin: origin, BoundFor: bound.name}
+	found, err := c.Canvass(ctx, question)
+	if found != nil && found.Job == nil {
+		found, err = c.Recall(ctx, question, slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(found.Tried))), func(name string) bool { return name == bound.name }))
+	}
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == connect.CodeAlreadyExists {
+		failure.Code = connect.CodeInvalidArgument // That is how a submission is refused for it.
+	}
+	return found.GetJob(), withKey(err, spec.Key)
+}
