@@ -45,7 +45,7 @@ func FromOutside(args []string) (*inside.Request, error) {
 		r.Args = slices.Concat([]string{"srun"}, withoutJobID(options), command)
 		return r, nil
 	}
-	if err := cmp.Or(w.readNodes(), w.readModes(), fitTerminal(flags)); err != nil {
+	if err := cmp.Or(w.readNodes(), w.readModes(), w.refusal, fitTerminal(flags)); err != nil {
 		return nil, err
 	}
 	r.Skip, r.Avoid, r.Limit, r.Warnings = w.Relative, w.Exclude, w.Limit, w.warnings
