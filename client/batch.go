@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -18,6 +20,9 @@ const (
 	chunkSpecs = 1000
 	chunkBytes = 4 << 20
 )
+
+// keysAtOnce is how many of a batch's own keys are looked for at a time.
+const keysAtOnce = 64
 
 // A Result holds a submitted job, or the error that Submit would have returned.
 type Result struct {
@@ -38,7 +43,7 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 		}
 		// A singleton finds the clusters' jobs by a listing, so its namesakes must be there first.
 		if jobspec.Singleton(spec) && unsent[spec.Name] {
-			submitQueues(ctx, queues)
+			c.submitQueues(ctx, queues)
 			clear(queues)
 			clear(unsent)
 		}
@@ -51,24 +56,42 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 			unsent[spec.GetName()] = true
 		}
 	}
-	submitQueues(ctx, queues)
+	c.submitQueues(ctx, queues)
 	return results
 }
 
-func submitQueues(ctx context.Context, queues map[*scheduler][]entry) {
+func (c *Client) submitQueues(ctx context.Context, queues map[*scheduler][]entry) {
 	var all sync.WaitGroup
 	for s, queue := range queues {
 		all.Go(func() {
 			for len(queue) > 0 {
 				n := chunkLength(queue)
 				for open := queue[:n]; len(open) > 0; {
-					open = s.submitChunk(ctx, open)
+					if open = c.unfound(ctx, open, s); len(open) > 0 {
+						open = s.submitChunk(ctx, open)
+					}
 				}
 				queue = queue[n:]
 			}
 		})
 	}
 	all.Wait()
+}
+
+// unfound looks for the entries' keys, and returns those that must still be sent.
+func (c *Client) unfound(ctx context.Context, open []entry, bound *scheduler) []entry {
+	var all errgroup.Group
+	all.SetLimit(keysAtOnce)
+	for _, e := range open {
+		if *e.result = (Result{}); !e.spec.FreshKey && e.spec.Runtime == nil {
+			all.Go(func() error {
+				e.result.Job, e.result.Err = c.seek(ctx, e.spec, 0, bound)
+				return nil
+			})
+		}
+	}
+	_ = all.Wait() // Each entry has its own error.
+	return slices.DeleteFunc(slices.Clone(open), func(e entry) bool { return e.result.Job != nil || e.result.Err != nil })
 }
 
 type entry struct {

@@ -27,25 +27,3 @@ func knownToSay(t *testing.T, issue, line, right string) {
 func TestKnownASingletonCannotExcludeANode(t *testing.T) {
 	knownToSay(t, "F138", "held -d singleton -x ash1 >&2 && echo taken || echo refused", "taken")
 }
-
-func TestKnownAScriptIsToldAPartitionThatWasOverridden(t *testing.T) {
-	knownToSay(t, "T3-4", `printf '#!/bin/sh\n#SBATCH -p ash -t 1\necho $SLURM_JOB_PARTITION > told\n' | sbatch --wait -M birch >&2; cat told`, "birch")
-}
-
-func TestKnownATerminalFromOutsideRunsOneTaskOfMany(t *testing.T) {
-	knownToSay(t, "F105", `job=$(sbatch --parsable -p ash -n2 job.sh); tutti wait --for start $job >&2
-srun --jobid $job --pty sh -c 'echo ran >> tasks' >&2; cat tasks`, "ran ran")
-}
-
-func TestKnownTheClientMakesAJobOnEachSchedulerWithOneKey(t *testing.T) {
-	s := newSite(t)
-	spec := s.spec(1, time.Minute, "true")
-	spec.Key = "k"
-	first := s.submit(spec).Id
-	spec.Pieces[0].Cluster = "birch"
-	var wrong error
-	if second, err := s.client.Submit(s.ctx, spec); err == nil {
-		wrong = fmt.Errorf("it made jobs %d and %d", first, second.Id)
-	}
-	knownbug.Expect(t, "F97", wrong)
-}
