@@ -13,6 +13,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/upkeep/folder"
 )
 
 func TestOutputIsNotThatOfARecentLocalFile(t *testing.T) {
@@ -79,6 +81,28 @@ func TestAMachinesNameFindsWhatRunsOnItsSlices(t *testing.T) {
 	}
 }
 
+func TestATerminalFromOutsideIsRefusedForSeveralTasks(t *testing.T) {
+	s := newSite(t)
+	id := strings.TrimSpace(s.says(0, "sbatch", "--parsable", "-p", "ash", "-t", "9", "-n2", "--wrap", "sleep 600"))
+	s.await(must(strconv.ParseUint(id, 10, 64))(t), "its start", inState(tuttiv1.State_STATE_RUNNING))
+	s.wantFrom(s.atLogin("srun", "--jobid", id, "--pty", "true"), 1, "--pty is for one task")
+	s.says(0, "srun", "--jobid", id, "-n1", "--pty", "true")
+}
+
+// SubmitFrom, with no look for the key before it, is one bare call of the API.
+func TestKnownBareCallsMakeAJobOnEachSchedulerWithOneKey(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Minute, "true")
+	spec.Key = "k"
+	first := must(s.client.SubmitFrom(s.ctx, spec, 0))(t)
+	spec.Pieces[0].Cluster = "birch"
+	var wrong error
+	if second, err := s.client.SubmitFrom(s.ctx, spec, 0); err == nil {
+		wrong = fmt.Errorf("it made jobs %d and %d", first.Id, second.Id)
+	}
+	knownbug.Expect(t, "F97", wrong)
+}
+
 func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
 	s := newSite(t)
 	for key := range 20 {
@@ -101,4 +125,41 @@ func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
 			t.Fatalf("of three jobs with one key, those that were not refused gave %v", left)
 		}
 	}
+}
+
+func TestKnownANewerLocalFilePassesForThatOfASilentNode(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, "echo from the job")
+	spec.Pieces[0].Script.Output = "log"
+	id := s.submit(spec).Id
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	for _, agent := range folder.Agents(s.Config, ash) {
+		must(s.Die(agent))(t)
+	}
+	cmd := s.apart(s.visitor("output", id))
+	for i, word := range cmd.Args {
+		cmd.Args[i] = strings.ReplaceAll(word, "-d yesterday", "")
+	}
+	var wrong error
+	if printed, err := cmd.Output(); err == nil && string(printed) == "stale\n" {
+		wrong = errors.New("it printed the local file")
+	}
+	knownbug.Expect(t, "E34", wrong)
+}
+
+func TestKnownSacctLacksRunsThatAHistoryHasDropped(t *testing.T) {
+	const runs = 16
+	s := newSite(t)
+	id := s.submit(simulated(1, time.Hour, "ash")).Id
+	for run := range uint32(runs) {
+		s.await(id, "a start", func(job *tuttiv1.Job) bool {
+			return job.Summary.State == tuttiv1.State_STATE_RUNNING && job.Attempt-job.FalseStarts > run
+		})
+		s.says(0, "scontrol", "requeue", fmt.Sprint(id))
+	}
+	var wrong error
+	if rows := strings.Count(s.says(0, "sacct", "-nPD", "-j", fmt.Sprint(id), "-o", "Cluster"), "ash\n"); rows < runs {
+		wrong = fmt.Errorf("it has %d rows for %d runs", rows, runs)
+	}
+	knownbug.Expect(t, "E33", wrong)
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestATerminalIsRefusedForSeveralTasksButNotForAShell`. An older test ran `srun --pty sh -c` in an allocation of two nodes, and now gives `-n1`.
 
-**Still open.** From a login node, `--jobid` with no size runs one task of a job that has several.
+**What a tester then found.** From a login node, `--jobid` with no size still ran one task. The check now reads the job's own size. `TestATerminalFromOutsideIsRefusedForSeveralTasks` shows it.

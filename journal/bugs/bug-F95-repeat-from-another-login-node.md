@@ -10,4 +10,4 @@
 
 **Test.** `TestARepeatFromAnotherLoginNodeFindsItsJob`.
 
-**What a tester then found.** My first list had `CPU`, `VENDOR` and any `HOST`, which are also users' own names, so `CPU=16` got the job of `CPU=8`. `HOST` is now left out only if it names this machine. The origin has also changed, so `--repeat` does not find a note that the last release left (T4-5). That stays open, with a step in the changelog.
+**What a tester then found.** My first list had `CPU`, `VENDOR` and any `HOST`, which are also users' own names, so `CPU=16` got the job of `CPU=8`. `HOST` is now left out only if it names this machine. The origin has also changed, so `--repeat` does not find a note that the last release left (T4-5). That has [its own fix](bug-T4-5-repeat-across-the-upgrade.md).
