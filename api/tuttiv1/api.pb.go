@@ -2613,7 +2613,7 @@ type Event struct {
 	Ended float64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Where is that attempt's, as in Summary, if the job has a choice.
 	Where string `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
-	// Nodes are that attempt's, as in Summary, if the job is the parent's.
+	// Nodes are that attempt's, as in Summary. Older versions gave them only if the job was the parent's.
 	Nodes []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Cpus and gpus are that attempt's, as in Summary.
 	Cpus []int64 `protobuf:"varint,160,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`

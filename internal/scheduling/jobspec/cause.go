@@ -7,6 +7,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
 )
 
 // Simultaneous is how far apart two machines may date one moment. A program can feel the loss
@@ -99,10 +100,12 @@ func Stopped(run *wire.RunStatus) core.Time {
 	return core.Time(cmp.Or(run.GetStopped(), run.GetScriptEnded(), run.GetEnded(), int64(core.Never)))
 }
 
-// DateRequeue says in a history's last event when the last of an attempt's runs stopped, and what they had.
+// DateRequeue says in a history's last event when the last of an attempt's runs stopped, and what they had and used.
 func DateRequeue(history []*tuttiv1.Event, runs ...*wire.RunStatus) {
 	event := history[len(history)-1]
 	for piece, run := range runs {
+		nodes, _ := hostlist.Expand(cmp.Or(run.GetChanges().GetFirstNodes(), run.GetNodes())) // A run without any has used none.
+		event.Nodes, event.NodeSeconds = append(event.Nodes, run.GetNodes()), append(event.NodeSeconds, Used(int32(len(nodes)), run))
 		event.Portions = WithPortion(event.Portions, piece, run.GetPortion())
 		event.Cpus, event.Gpus = append(event.Cpus, run.GetAllCpus()), append(event.Gpus, run.GetAllGpus())
 		if run.GetStarted() != 0 {

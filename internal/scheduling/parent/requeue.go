@@ -37,9 +37,7 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		event.Where = w.summary.Where
 	}
 	for i, run := range runs {
-		nodes := w.spec.Pieces[i].Nodes
-		event.Nodes = append(event.Nodes, run.GetNodes())
-		event.NodeSeconds = append(event.NodeSeconds, jobspec.Used(nodes, run)-jobspec.Excess(nodes, run, until))
+		event.NodeSeconds[i] -= jobspec.Excess(w.spec.Pieces[i].Nodes, run, until)
 	}
 	r.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, until)
 	r.noteLoss(w, until)
