@@ -93,7 +93,7 @@ func TestATerminalFromOutsideIsRefusedForSeveralTasks(t *testing.T) {
 func TestKnownBareCallsMakeAJobOnEachSchedulerWithOneKey(t *testing.T) {
 	s := newSite(t)
 	spec := s.spec(1, time.Minute, "true")
-	spec.Key = "k"
+	spec.Key, spec.Held = "k", true
 	first := must(s.client.SubmitFrom(s.ctx, spec, 0))(t)
 	spec.Pieces[0].Cluster = "birch"
 	var wrong error
@@ -148,7 +148,7 @@ func TestKnownANewerLocalFilePassesForThatOfASilentNode(t *testing.T) {
 }
 
 func TestKnownSacctLacksRunsThatAHistoryHasDropped(t *testing.T) {
-	const runs = 16
+	const runs = 20
 	s := newSite(t)
 	id := s.submit(simulated(1, time.Hour, "ash")).Id
 	for run := range uint32(runs) {

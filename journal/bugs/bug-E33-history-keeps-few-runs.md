@@ -2,7 +2,7 @@
 
 **Found by.** A model that read the code.
 
-**How it showed.** A job that ran more than 12 times has no rows for its first runs, and the command warns of that.
+**How it showed.** A job that ran more than 17 times has no rows for its first runs, and the command warns of that.
 
 **Cause.** A job's history is bounded, since it is saved with the job at each change.
 
