@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/site"
+	"tutti/internal/contract/core"
 )
 
 // Each scheduler keeps its own keys. A try states how often its scheduler has refused the key, and
@@ -35,7 +35,7 @@ func (c *Client) Canvass(ctx context.Context, request *tuttiv1.SubmitRequest) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return c.recall(ctx, request, append(c.ClusterNames(), site.ParentName), (*scheduler).recallBriefly)
+	return c.recall(ctx, request, append(c.ClusterNames(), c.schedulers()[core.ParentGroup].name), (*scheduler).recallBriefly)
 }
 
 func (s *scheduler) recall(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
