@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -50,7 +51,7 @@ func TestAYoungerTenantOnlyFillsTheGapsOfOlderOnes(t *testing.T) {
 
 func TestATenantWithNoRoomInThisSlotIsFirstInTheNext(t *testing.T) {
 	eachKind(t, func(t *testing.T, partners []trace.Piece) {
-		s, pieces := bookingStage(t, sim.Options{}), append(partners, on("a", 4))
+		s, pieces := bookingStage(t, sim.Options{}), slices.Concat(partners, []trace.Piece{on("a", 4)})
 		night := reservation("night", 0, 300, pieces...)
 		night.Every, night.Times = 500, 2
 		s.send(0, night)

@@ -4,7 +4,7 @@
 
 **Cause.** It kept its place in the line.
 
-**Fix.** It goes last, [like one that begins later](bug-F178-later-job-uses-the-cap.md). While the nodes are only absent, it holds back the jobs that would outlast the absence.
+**Fix.** It leaves the line, [like one that begins later](bug-F178-later-job-uses-the-cap.md). While the nodes are only absent, it holds back the jobs that would outlast the absence.
 
 **Cost.** If the nodes return at once, it may wait up to 12 minutes for such a job.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The booking was short for a moment, and kept only what was free. The urgent hold kept that node as a spare, and a hold may move onto its own spares.
 
-**Fix.** Spares give way to an accepted booking even while it is short. Until its start it keeps every kind of node that it could use, and no hold names its nodes early there.
+**Fix.** Spares give way to an accepted booking even while it is short. No hold names its nodes early there.
 
-**Wrong guesses.** We first blamed the early naming, and then the choice of kinds. Neither change alone helped.
+**Wrong guesses.** We first blamed the early naming, and then the choice of kinds. Neither change alone helped, and [the second did harm](bug-T13-1-short-booking-walls-off-the-cluster.md).
 
 **Test:** `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds`.

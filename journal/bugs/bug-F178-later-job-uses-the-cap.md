@@ -4,6 +4,6 @@
 
 **Cause.** Its priority put it first in line.
 
-**Fix.** A job whose begin is over three horizons away goes last. It counts only against lower jobs that would still run at its begin. An ordinary one is planned under a copy of the cap meanwhile, so it keeps its reserved start.
+**Fix.** A job whose begin is over three horizons away leaves the line. It counts only against lower jobs that would still run at its begin. It is planned under a copy of the cap meanwhile, so it keeps its reserved start.
 
 **Test:** `TestAJobThatBeginsLaterKeepsItsCapOnlyFromThoseThatWouldDelayIt`.

@@ -72,6 +72,9 @@ func (h *history) fitsUnder(j *job, mates []*job, cluster string, most int) floa
 	})
 	priority := slices.Min(j.priorities(-never, never))
 	ahead := func(other *job) bool {
+		if other.submit.User != j.submit.User && slices.Max(other.priorities(-never, never)) == priority {
+			return true // It may have the better fair-share.
+		}
 		return other.sent() <= max(j.submit.Replied, or(j.submit.Begin, -never))+clockSlack || !other.mayBeCapped() || slices.Max(other.priorities(-never, never)) > priority
 	}
 	settled := -never
@@ -103,11 +106,14 @@ func (h *history) seated(j *job) float64 {
 	return h.ungated(j) + lag
 }
 
-// surelyCapped reports whether its owner's runs leave a job too few nodes under a cap.
+// surelyCapped reports whether its owner's runs leave a job too few nodes under a cap, from its begin time on.
 func (t *timeline) surelyCapped(j *job, now float64) bool {
+	begin := or(j.submit.Begin, -never)
 	for holder, left := range maps.All(j.submit.Caps) {
 		for _, s := range t.runs.at(now) {
-			if run := s.item; run.job.submit.Caps[holder] > 0 && run.Replaces == "" && endOf(run.Run) > now {
+			run := s.item
+			lasts := begin <= now || run.Start+run.job.submit.Limit > begin
+			if run.job.submit.Caps[holder] > 0 && run.Replaces == "" && endOf(run.Run) > now && lasts {
 				left -= nodesOf(run.Run)
 			}
 		}

@@ -57,6 +57,8 @@ type occupant struct {
 	// take is what base has reserved until the given time.
 	take  []int32
 	until core.Time
+	// capUntil is that time as its owner's caps have it, or zero.
+	capUntil core.Time
 	// planned is what until was before any overtime.
 	planned core.Time
 	overdue timers.Timer
@@ -120,6 +122,7 @@ func (y *occupancy) reserve(o *occupant, until core.Time) {
 	o.take, o.until = append(o.take[:0], o.run.Take...), until
 	y.planner.Occupy(o.take, int64(o.until))
 	y.count(o, 1)
+	y.countUnderCaps(o, until)
 	y.watchOverdue(o, o.until, firstOverstay)
 }
 
@@ -133,6 +136,13 @@ func (y *occupancy) watchOverdue(o *occupant, at core.Time, extra time.Duration)
 		y.reserve(o, y.env.Now().Add(extra))
 		y.watchOverdue(o, o.until, min(2*extra, time.Hour))
 	})
+}
+
+func (y *occupancy) countUnderCaps(o *occupant, until core.Time) {
+	if o.owner != nil {
+		y.planner.CountRun(o.owner, o.nodes, int64(o.capUntil), int64(until))
+		o.capUntil = until
+	}
 }
 
 func (y *occupancy) unreserve(o *occupant) {
@@ -185,6 +195,7 @@ func (y *occupancy) followRemains(run *fleet.Run) {
 
 func (y *occupancy) remove(o *occupant) {
 	y.unreserve(o)
+	y.countUnderCaps(o, 0)
 	y.planner.RunEnded()
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)

@@ -3,14 +3,13 @@ package planner
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
-// mostLate bounds the late seats of a line that others are held back for.
+// mostLate bounds the late seats of a line that others are held back for, and the seats that others may pass.
 const mostLate = 64
 
 // admit brings the capped entries up to date. It must not be called during a pass.
@@ -49,7 +48,7 @@ func (q *Queue) lateUntil(e *Entry) int64 {
 
 // turns goes through some lines together, which must not change meanwhile.
 type turns struct {
-	rests [][]*seat
+	rests []line
 	// costs has those of each owner's seats so far.
 	costs map[*Member]int64
 }
@@ -57,61 +56,62 @@ type turns struct {
 func newTurns(lines []*line) turns {
 	t := turns{costs: map[*Member]int64{}}
 	for _, l := range lines {
-		t.rests = append(t.rests, l.seats)
+		t.rests = append(t.rests, *l)
 	}
 	return t
 }
 
 // next returns nil after the last.
-func (t *turns) next() (first *seat) {
-	var from int
-	for i, rest := range t.rests {
-		if len(rest) > 0 && (first == nil || t.compare(rest[0], first) < 0) {
-			first, from = rest[0], i
+func (t *turns) next() *seat {
+	var first *line
+	for i := range t.rests {
+		if l := &t.rests[i]; len(l.seats) > 0 && (first == nil || t.compare(l.seats[0], first.seats[0]) < 0) {
+			first = l
 		}
 	}
 	if first == nil {
 		return nil
 	}
-	if t.rests[from] = t.rests[from][1:]; len(t.rests) > 1 && first.Queued() && first.takes() > 0 {
-		t.costs[first.Owner] += first.Cost
+	// One owner's usage must not put back the others in a shared line, so nothing younger passes that.
+	for i := range t.rests {
+		if l := &t.rests[i]; len(l.seats) > 0 && len(l.owners) > 1 && l.seats[0].compare(first.seats[0]) < 0 {
+			first = l
+		}
 	}
-	return first
+	s := first.seats[0]
+	if first.seats = first.seats[1:]; len(t.rests) > 1 && s.Queued() && s.takes() > 0 {
+		t.costs[s.Owner] += s.Cost
+	}
+	return s
 }
 
 func (t *turns) compare(a, b *seat) int {
-	if a.late != b.late || a.priority != b.priority {
+	if a.priority != b.priority {
 		return a.compare(b)
 	}
 	return cmp.Or(fairshare.CompareUse(a.Owner, b.Owner, t.costs[a.Owner], t.costs[b.Owner]), a.compare(b))
 }
 
-// reviewQuota lets the front of its lines pass, as far as that fits. An alternative takes nothing, and stops no other.
+// reviewQuota lets the front of its lines pass, as far as that fits.
 func (p *Planner) reviewQuota(q *quota) {
 	var started []*Entry
-	left, open, unseen := q.Nodes-q.busy, true, q.passed
-	turns, claims := newTurns(q.lines), p.lateClaims(q)
-	for s := turns.next(); s != nil && (open && (left > 0 || len(p.parts.remnants) > 0) || unseen > 0); s = turns.next() {
+	turns, room, unseen := newTurns(q.lines), p.roomUnder(q), q.passed
+	for s := turns.next(); s != nil && (room.mayAdmit() || unseen > 0); s = turns.next() {
 		stage := slices.Index(s.quotas, q)
 		if s.stage > stage {
 			unseen--
 		}
-		if !s.Queued() {
+		if s.Queued() {
+			p.setPassed(s, stage, room.admits(s))
+		} else {
 			started = append(started, s.Entry)
-			continue
-		}
-		// Those that its last attempt still has are busy, and it cannot start beside them.
-		nodes := max(0, s.nodes-int(Total(p.parts.remnants[s.ID].busy)))
-		fits := open && nodes+claims.against(s) <= left
-		if p.setPassed(s, stage, fits); s.part == nil || !s.part.isAlternative() {
-			open, left = fits, left-nodes
 		}
 	}
 	for _, e := range started {
 		p.quotas.unseat(e)
 	}
-	if p.timers.Stop(&q.timer); claims.changeAt != 0 {
-		p.timers.Set(&q.timer, core.Time(claims.changeAt), func() { p.quotas.count(0, q) })
+	if p.timers.Stop(&q.timer); room.changeAt != 0 {
+		p.timers.Set(&q.timer, core.Time(room.changeAt), func() { p.quotas.count(0, q) })
 	}
 }
 
@@ -131,39 +131,19 @@ func (p *Planner) setPassed(s *seat, stage int, passes bool) {
 	}
 }
 
-// lateClaims are what a quota's late seats will want of it, and from when.
-type lateClaims struct {
-	seats []*seat
-	from  []int64
-	// changeAt is when a seat that has been asked about would first run into one more, or zero.
-	now, changeAt int64
-}
-
-func (p *Planner) lateClaims(q *quota) (c lateClaims) {
-	if q.later == nil {
-		return c
+func (p *Planner) roomUnder(q *quota) *capRoom {
+	r := &capRoom{now: int64(p.env.Now()), remnants: p.parts.remnants}
+	if r.left, r.open = q.Nodes-q.busy, true; q.later == nil {
+		r.ahead, r.left = q.afterRuns.Clone(), q.Nodes+mostLate // That only bounds their number.
+		return r
 	}
-	for _, l := range slices.Concat(q.lines, q.later.lines) {
-		late := l.seats[sort.Search(len(l.seats), func(i int) bool { return l.seats[i].late }):]
-		for _, s := range late[:min(len(late), mostLate)] {
-			if from := p.lateUntil(s.Entry); from != plan.Never && (s.part == nil || !s.part.isAlternative()) {
-				c.seats, c.from, c.now = append(c.seats, s), append(c.from, from), int64(p.env.Now())
+	for _, l := range q.later.lines {
+		for _, s := range l.seats[:min(len(l.seats), mostLate)] {
+			if from := p.lateUntil(s.Entry); from != plan.Never {
+				r.claims = append(r.claims, lateClaim{s, from, s.takes()}, lateClaim{s, from + s.Length, -s.takes()})
 			}
 		}
 	}
-	return c
-}
-
-// against counts the nodes of those that rank above a seat, and could start before it ended.
-func (c *lateClaims) against(s *seat) (nodes int) {
-	for i, late := range c.seats {
-		switch last := c.from[i] - s.Length; {
-		case s.late || late.compareRank(s) > 0:
-		case last < max(c.now, s.NotBefore):
-			nodes += late.nodes
-		default:
-			c.changeAt = earlierOf(c.changeAt, last+1)
-		}
-	}
-	return nodes
+	slices.SortStableFunc(r.claims, func(a, b lateClaim) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.nodes, b.nodes)) })
+	return r
 }

@@ -189,19 +189,12 @@ func (s *sweep) isShort(w waiter) bool {
 
 // keepWhatIsLeft keeps all the nodes that a short booking could use, since the rest may return in time.
 // After those that are free throughout it takes any that are up, or it would keep nothing if it is short for only a moment.
-// Nobody knows which kinds will be back first, so until its start it keeps them all.
 func (s *sweep) keepWhatIsLeft(e *Entry) []Span {
 	from := max(s.now, e.NotBefore)
 	left := Span{e.ID, from, from + e.Length, asManyAs(s.lots.Needs(e.Needs), s.line.Free(from, from+e.Length, nil), s.capacity)}
 	spans := clipToFree(&s.line.Timeline, left)
 	swap(&s.line.Timeline, nil, spans)
-	all := Span{e.ID, from, e.part.spec.Begin, make([]int32, len(s.capacity))}
-	for _, lot := range s.lots.Needs([]plan.Need{{Classes: e.family.classes}})[0].Classes {
-		all.Take[lot] = s.capacity[lot]
-	}
-	others := clipToFree(&s.line.Timeline, all)
-	swap(&s.line.Timeline, nil, others)
-	return append(spans, others...)
+	return spans
 }
 
 // asManyAs fills needs by lot as far as it can, from the free nodes first.

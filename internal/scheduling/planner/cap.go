@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/plan"
 )
 
 // A cap on an owner's nodes admits entries to the plan, like a throttle. The invariants:
@@ -14,8 +15,8 @@ import (
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
 //  3. Workflows that span clusters are admitted in an order that all share, at every site, so no two wait for each other.
 //     Beside that, owners take turns by fair-share.
-//  4. An entry that cannot start yet, for its begin time or for nodes that are out, is late. It goes behind the rest, and keeps
-//     the cap only from those that would still run when it can start.
+//  4. An entry that cannot start yet, for its begin time or for nodes that are out, is late. It can have no node or hold.
+//     It is planned if the runs leave it room then, and keeps the cap only from lower entries that would not.
 //
 // Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
 
@@ -29,14 +30,17 @@ type quota struct {
 	passed int
 	stale  bool
 	timer  timers.Timer
-	// later is the same cap for the ordinary jobs that are late, which are seated again before they can have a node. It has present in its place.
+	// later is the same cap for the entries that are late, and has present in its place. Both have the room that the runs leave.
 	later, present *quota
+	afterRuns      *plan.Timeline
 }
 
 // A line has one owner's seats in order or, with no owner, those of all workflows that span clusters.
 type line struct {
 	owner *Member
 	seats []*seat
+	// owners counts the seats of each.
+	owners map[*Member]int
 }
 
 // A seat is an entry under some quotas. It is in the line of each that it has passed, and of the next.
@@ -64,8 +68,8 @@ type quotas struct {
 func (all *quotas) of(owner *Member) (list []*quota) {
 	for _, c := range all.site.Caps(owner.User, owner.Account) {
 		if c.Nodes > 0 && all.byHolder[c] == nil {
-			q := &quota{Cap: c}
-			all.byHolder[c], q.later = q, &quota{Cap: c, present: q}
+			q := &quota{Cap: c, afterRuns: plan.NewTimeline([]int32{int32(min(c.Nodes, 1<<30))})}
+			all.byHolder[c], q.later = q, &quota{Cap: c, present: q, afterRuns: q.afterRuns}
 		}
 		if c.Nodes > 0 {
 			list = append(list, all.byHolder[c])
@@ -91,6 +95,16 @@ func (q *Queue) CountNodes(owner *Member, nodes int32) {
 	q.quotas.count(int(nodes), q.quotas.of(owner)...)
 }
 
+// CountRun moves the time until which a run has so many of those. That is zero before it begins, and once it has ended.
+func (q *Queue) CountRun(owner *Member, nodes int32, was, until int64) {
+	for _, under := range q.quotas.of(owner) {
+		under.afterRuns.Add(0, 0, was, nodes)
+		if under.afterRuns.Add(0, 0, until, -nodes); len(under.later.lines) > 0 {
+			q.quotas.count(0, under.later)
+		}
+	}
+}
+
 // RoomUnderCaps returns how many of some more nodes an owner may have, beside all that its caps have admitted.
 func (q *Queue) RoomUnderCaps(owner *Member, nodes int32) int32 {
 	for _, under := range q.quotas.of(owner) {
@@ -108,18 +122,10 @@ func (s *seat) takes() int {
 }
 
 func (s *seat) compare(other *seat) int {
-	switch {
-	case s.late == other.late:
-		return s.compareRank(other)
-	case s.late:
-		return 1
-	}
-	return -1
-}
-
-func (s *seat) compareRank(other *seat) int {
 	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.tieBreak, other.tieBreak), cmp.Compare(s.ID, other.ID))
 }
+
+func (e *Entry) isLate() bool { return e.seat != nil && e.seat.late }
 
 func (e *Entry) capped() bool {
 	return e.seat != nil && !e.seat.held && e.seat.stage < len(e.seat.quotas)
@@ -137,15 +143,14 @@ func (e *Entry) WhyCapped() string {
 func (p *Planner) WouldBeCapped(e *Entry) string {
 	now := int64(p.env.Now())
 	for _, q := range p.quotas.of(e.Owner) {
-		left := q.Nodes - q.busy - int(e.Nodes)
-		own := &seat{Entry: e, priority: e.Priority, since: now + 1}
-		turns := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}}))
-		for s := turns.next(); left >= 0 && s != own; s = turns.next() {
+		own := &seat{Entry: e, nodes: int(e.Nodes), priority: e.Priority, since: now + 1}
+		turns, room := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}})), p.roomUnder(q)
+		for s := turns.next(); room.open && s != own; s = turns.next() {
 			if s.Queued() {
-				left -= s.takes()
+				room.admits(s)
 			}
 		}
-		if left < 0 && e.NotBefore <= now {
+		if !room.admits(own) && e.NotBefore <= now {
 			return jobspec.WhyCapped(q.Cap)
 		}
 	}
@@ -161,12 +166,13 @@ func (q *Queue) seat(e *Entry) {
 		return
 	}
 	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
-	if e.seat, s.late = s, q.lateUntil(e) != 0; pt != nil {
+	if e.seat, s.late = s, !e.Held && q.lateUntil(e) != 0; pt != nil {
 		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
 		if shared := pt.spec.Order; shared != nil {
 			s.priority, s.since, s.tieBreak = min(s.priority, shared.MostPriority), int64(shared.Since), shared.TieBreak
 		}
-	} else if s.late {
+	}
+	if s.late {
 		for i := range list {
 			list[i] = list[i].later
 		}
@@ -200,7 +206,7 @@ func (q *quota) lineOf(s *seat) *line {
 	}
 	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.owner == owner })
 	if i < 0 {
-		i, q.lines = len(q.lines), append(q.lines, &line{owner: owner})
+		i, q.lines = len(q.lines), append(q.lines, &line{owner: owner, owners: map[*Member]int{}})
 	}
 	return q.lines[i]
 }
@@ -209,6 +215,7 @@ func (all *quotas) join(s *seat, q *quota) {
 	l := q.lineOf(s)
 	i, _ := slices.BinarySearchFunc(l.seats, s, (*seat).compare)
 	l.seats = slices.Insert(l.seats, i, s)
+	l.owners[s.Owner]++
 	all.count(0, q)
 }
 
@@ -221,6 +228,9 @@ func (all *quotas) leave(s *seat, q *quota) {
 		l.seats[0], l.seats = nil, l.seats[1:]
 	} else {
 		l.seats = slices.Delete(l.seats, i, i+1)
+	}
+	if l.owners[s.Owner]--; l.owners[s.Owner] == 0 {
+		delete(l.owners, s.Owner)
 	}
 	q.lines = slices.DeleteFunc(q.lines, func(l *line) bool { return len(l.seats) == 0 })
 	all.count(0, q)

@@ -33,7 +33,7 @@ func (p *Planner) horizonWork() float64 {
 
 // inReach reports whether a waiting part may be promised a start as far off as its reach, once some turns have been taken.
 func (p *Planner) inReach(pt *part, now int64, turns []turn) bool {
-	if pt.reach == 0 || pt.From > now+pt.reach || pt.NotBefore > now+max(pt.reach, int64(p.beginHorizon())) {
+	if pt.reach == 0 || pt.isLate() || pt.From > now+pt.reach || pt.NotBefore > now+max(pt.reach, int64(p.beginHorizon())) {
 		return false
 	}
 	a, horizon := &p.parts.allowance, p.horizonWork()

@@ -314,5 +314,5 @@ func (p *pass) horizonOf(pt *part) int64 {
 // turnHasCome says whether a part with the given earliest start may have a hold.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
 	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= max(p.beginBy, p.now+pt.reach) || pt.spec.Booked) &&
-		p.isNear(pt, at) && !p.awaitsAbsent(pt, at)
+		!pt.isLate() && p.isNear(pt, at) && !p.awaitsAbsent(pt, at)
 }
