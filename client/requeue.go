@@ -34,7 +34,7 @@ func (c *Client) prolongRunning(ctx context.Context, patience time.Duration, req
 	// The errors are in the outcomes.
 	_, _ = ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 		o := &outcomes[begun[id]]
-		o.Job, o.Err = c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Limit: request.Limit})
+		o.Job, o.Err = c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Limit: request.Limit, Key: request.Key})
 		return o.Job, o.Err
 	}, ids)
 }

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -162,4 +164,20 @@ func TestKnownSacctLacksRunsThatAHistoryHasDropped(t *testing.T) {
 		wrong = fmt.Errorf("it has %d rows for %d runs", rows, runs)
 	}
 	knownbug.Expect(t, "E33", wrong)
+}
+
+func TestOutputOutlastsARestartOfTheAgentUnderAWaitingReader(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Minute, "seq 500000")
+	spec.Pieces[0].Script.Output = "log"
+	job := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	cmd := s.apart(s.visitor("output", job.Summary.Id))
+	out := bufio.NewReader(must(cmd.StdoutPipe())(t))
+	check(t, cmd.Start())
+	must(out.Peek(1))(t)
+	s.restartAgentOf(job.Runs[0].Nodes)
+	s.eventually("the agent to serve files", func() bool { return s.apart(s.visitor("output", job.Summary.Id)).Run() == nil })
+	if got, err := must(io.ReadAll(out))(t), cmd.Wait(); err != nil || string(got) != s.read("log")+"\n" {
+		t.Errorf("it gave %d bytes, and %v", len(got), err)
+	}
 }

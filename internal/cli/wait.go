@@ -125,7 +125,7 @@ func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone, notices 
 
 // finishedAsJSON drops the job's environments, since a wait's output often goes to a log.
 func finishedAsJSON(job *tuttiv1.Job) jobJSON {
-	for _, piece := range job.GetSpec().GetPieces() {
+	for piece := range jobspec.EveryOption(slices.Concat(job.GetSpec().GetPieces(), job.GetAsked())) {
 		if piece.Script != nil {
 			piece.Script.Env = nil
 		}

@@ -116,14 +116,11 @@ func (s *source) read(ctx context.Context, c *client.Client, buffer []byte, offs
 	if time.Now().Before(s.retry) {
 		return nil, 0, s.failure
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodePatience)
-	defer cancel()
-	if s.visit == nil {
-		err = s.open(ctx, c)
-	}
-	if visit := s.visit; err == nil {
-		defer context.AfterFunc(ctx, func() { visit.Close() })()
-		data, size, err = visit.ReadFile(s.path, offset, len(buffer))
+	kept := s.visit != nil
+	data, size, err = s.ask(ctx, c, offset, len(buffer))
+	if _, answered := errors.AsType[step.FileError](err); err != nil && !answered && kept {
+		s.close() // The visit may have ended while the reader was away.
+		data, size, err = s.ask(ctx, c, offset, len(buffer))
 	}
 	if _, answered := errors.AsType[step.FileError](err); answered {
 		return nil, 0, fmt.Errorf("%s is not on this machine, and %s cannot read it: %w", s.path, s.node, err)
@@ -133,6 +130,19 @@ func (s *source) read(ctx context.Context, c *client.Client, buffer []byte, offs
 		return nil, 0, s.failure
 	}
 	return data, size, nil
+}
+
+func (s *source) ask(ctx context.Context, c *client.Client, offset int64, most int) (data []byte, size int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	if s.visit == nil {
+		if err := s.open(ctx, c); err != nil {
+			return nil, 0, err
+		}
+	}
+	visit := s.visit
+	defer context.AfterFunc(ctx, func() { visit.Close() })()
+	return visit.ReadFile(s.path, offset, most)
 }
 
 func (s *source) open(ctx context.Context, c *client.Client) error {

@@ -36,6 +36,7 @@ func (c *command) updateJobs(ctx context.Context, s *selection, words []string) 
 			return err
 		}
 	}
+	s.tasksApart = limit.sign != 0
 	return c.update(ctx, s, func(ids []uint64) error { return c.setAfter(ctx, ids, text, limit) })
 }
 

@@ -74,11 +74,20 @@ func (c *command) scancel(ctx context.Context) error {
 	}
 	// A job may have started since it was listed.
 	queuedOnly := len(s.states) > 0 && !slices.Contains(s.states, running)
-	err = c.killPieces(ctx, s.pieces, signal, queuedOnly)
 	if signal != nil {
-		return errors.Join(err, c.signalAll(ctx, ids, signal, s.narrowed()))
+		return errors.Join(c.killPieces(ctx, s.pieces, signal, queuedOnly), c.signalAll(ctx, ids, signal, s.narrowed()))
 	}
-	return errors.Join(err, c.cancelAll(ctx, ids, queuedOnly))
+	if len(s.pieces) == 0 {
+		return c.cancelAll(ctx, ids, queuedOnly)
+	}
+	// Pieces go last, or a queued job that is named could start on their nodes.
+	return interrupt.Delay(ctx, func(ctx context.Context) error {
+		err := c.cancelAll(ctx, ids, queuedOnly)
+		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknown) {
+			return fmt.Errorf("%w\nThe single pieces are left as they are", err)
+		}
+		return errors.Join(err, c.killPieces(ctx, s.pieces, nil, queuedOnly))
+	})
 }
 
 func (c *command) cancelAll(ctx context.Context, ids []uint64, queuedOnly bool) error {

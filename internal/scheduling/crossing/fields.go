@@ -68,7 +68,7 @@ var fields = map[protoreflect.FullName]string{
 		whole_pieces:stays cut_from:stays lasted:stays cpus:stays if_alive:stays changes`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time waits_again waited_from:time waited_until:time`,
 	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,
-	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays`,
+	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays portions:stays node_seconds:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 
 	// What users ask for. A JobSpec is never sent.
