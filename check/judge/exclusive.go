@@ -39,6 +39,10 @@ func (t *trial) judgeNodes() {
 			}
 		}
 	}
+	t.judgeTenants(tenants)
+}
+
+func (t *trial) judgeTenants(tenants map[string][]tenancy) {
 	for node, all := range tenants {
 		slices.SortFunc(all, func(a, b tenancy) int { return cmp.Compare(a.Start, b.Start) })
 		last := all[0]

@@ -68,13 +68,18 @@ func (t *trial) judgeRestore(after *record.Record) {
 			}
 		}
 	}
+	tenants := map[string][]tenancy{}
 	for _, note := range after.Notes {
+		for _, node := range note.Nodes {
+			tenants[node] = append(tenants[node], tenancy{&note, t.byID[note.Job]})
+		}
 		s := sequels[note.Job]
 		if t.check(backedUp, s != nil && s.end != nil, "a script of job %d ran", note.Job); s != nil && !note.Task {
 			s.scripts = append(s.scripts, note)
 			t.check(allRestart, note.Attempt > 1, "job %d was told of no restart", note.Job)
 		}
 	}
+	t.judgeTenants(tenants)
 	for _, j := range t.jobs {
 		s, backup := sequels[j.end.ID], backup
 		if spared(j.end.ID) { // Its scheduler must have all that it had when the other was restored.

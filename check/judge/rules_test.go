@@ -335,6 +335,11 @@ var forgeries = []forgery{
 		after.Calls = slices.DeleteFunc(after.Calls, func(call record.Call) bool { return call.Op == record.Release })
 	}},
 	{heldAgain, func(f *forge) { f.restore().note(flow).Start = 608 }},
+	{oneJob, func(f *forge) {
+		after := f.restore()
+		one, other := after.note(next), after.note(flow)
+		one.Nodes, one.Start, one.Last = other.Nodes, other.Start, other.Last
+	}},
 	{failsAtOnce, func(f *forge) { f.ask("plain").NoFolder = true }},
 	{inService, func(f *forge) { f.call(record.Nodes, 100, "").Drained = []string{"a01"} }},
 	{freshIDs, func(f *forge) { f.restore().submit("new", task1, "a") }},
