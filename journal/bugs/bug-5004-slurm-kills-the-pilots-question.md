@@ -8,4 +8,6 @@
 
 **Fix.** A command that only asks, and that dies of a signal, is run again. A guard's `scontrol listpids` and a pilot's `scontrol ping` had the same fault, and a receipt's `sbatch` that was killed passed for a refusal.
 
-**Test.** `TestAQuestionThatSlurmsSignalKillsIsAskedAgain`.
+A controller that took over 3 s gave the same wrong verdict. If the job has had a SIGTERM, the pilot now asks for 20 s.
+
+**Tests.** `TestAnExitAfterASignalWaitsForASlowController` and `TestAQuestionThatSlurmsSignalKillsIsAskedAgain`.

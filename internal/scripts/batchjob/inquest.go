@@ -15,6 +15,9 @@ import (
 // endedBySlurm is the loss that only Slurm's record can explain.
 const endedBySlurm = "Slurm ended its job"
 
+// slowAnswer is how long the exit of a script whose job was signalled waits for Slurm to say why.
+const slowAnswer = 20 * time.Second
+
 // An inquest finds whether a script came to its end by itself. The watchdog sees only its own
 // node, and a script whose tasks were taken from it may exit with any code.
 type inquest struct {
@@ -46,7 +49,16 @@ func (s *guardedScripts) openInquest() {
 	// An answer that comes long after the exit says nothing of which was first.
 	prompt := watchdog.Now() <= s.stopped.Add(sweepTime)
 	s.asking = true
+	s.askAboutExit(prompt, watchdog.Now().Add(slowAnswer))
+}
+
+// askAboutExit goes on until some time if the job has had a SIGTERM, since Slurm is then likely to be only slow.
+func (s *guardedScripts) askAboutExit(prompt bool, until core.Time) {
 	askSlurm(s.ticket, s.post, func(job standing) {
+		if told := s.guards.toldAt != 0 || s.heeding > 0 || s.bySlurm; told && !job.ended && job.nodes == nil && watchdog.Now() < until {
+			time.AfterFunc(time.Second, func() { s.askAboutExit(prompt, until) })
+			return
+		}
 		s.asking, s.explained = false, s.explained || job.preempted
 		if job.preempted && s.state.Outcome == wire.Outcome_OUTCOME_FAILED {
 			s.loss = cmp.Or(s.loss, "Slurm preempted its job")

@@ -28,3 +28,18 @@ func TestAQuestionThatSlurmsSignalKillsIsAskedAgain(t *testing.T) {
 		t.Errorf("Slurm has ended the job, and its standing is %+v", job)
 	}
 }
+
+func TestAnExitAfterASignalWaitsForASlowController(t *testing.T) {
+	commands := fakeCommand(t, "squeue", `[ -e "$0.ran" ] || { : > "$0.ran"; exit 1; }; echo 'RUNNING|2027-01-01T00:00:00|ash1|None|'`)
+	events := make(chan func())
+	s := &guardedScripts{
+		ticket: &wire.PilotTicket{Commands: commands}, post: func(f func()) { events <- f }, guards: &guards{toldAt: 1},
+		state: &wire.ShareState{Outcome: wire.Outcome_OUTCOME_COMPLETED, Stopped: 2},
+	}
+	for s.openInquest(); s.asking; {
+		(<-events)()
+	}
+	if !s.completedUnderNotice() {
+		t.Error("a script that was preempted has completed")
+	}
+}
