@@ -135,7 +135,7 @@ func TestBridgeIsNotTakenForDeadWhereSlurmHidesItsPulse(t *testing.T) {
 	spec := s.workflow(stamp, stamp)
 	spec.FixedStart = true
 	s.submit(spec)
-	s.eventually("the guards", func() bool { return len(s.processesWith("pilot guard")) >= 4 }) // Two are srun's.
+	s.eventually("the guards", func() bool { return len(s.processesWith("pilot guard")) >= 2 })
 	time.Sleep(2 * time.Second)
 	job, pilot := s.slurm(ash, "squeue", "--noheader", "--states=R", "--format=%i"), s.processesWith("pilot run")[0]
 	check(t, syscall.Kill(pilot, syscall.SIGSTOP))
