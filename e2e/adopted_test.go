@@ -175,3 +175,20 @@ func (s *site) loseForGood(sh *shell, node int) {
 	check(s, os.RemoveAll(s.process(agent).Data()))
 	s.eventually("the node's death", func() bool { return sh.command("dead", fmt.Sprint("ash", node)).Run() == nil })
 }
+
+func TestARestoredJobDoesNotKeepBothANodeAndItsReplacement(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("1m"))
+	spec := s.spec(2, time.Hour, countsItsStarts)
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	s.nodesNow(id)
+	s.awaitStarts(id, 1)
+	sh.run(0, "backup", "site.zip")
+	s.terminate("ash-agent-2") // Its share lives on.
+	s.eventually("the node's death", func() bool { return sh.command("dead", "ash2").Run() == nil })
+	s.awaitEvent(id, "replaced ash2 with ash3")
+	s.restoreAlone(sh, "ash")
+	s.await(id, "its two nodes", func(job *tuttiv1.Job) bool { return fmt.Sprint(job.Summary.Nodes) == "[ash[1,3]]" })
+	s.touch(fmt.Sprint("end", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}

@@ -260,6 +260,18 @@ func TestARestoreLeavesEachFolderOnItsOwnDisk(t *testing.T) {
 	}
 }
 
+func TestARestoreLeavesALinkedDiskThatHasGoneReadOnly(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	data, disk := s.process("ash-replica-3").Data(), filepath.Join(t.TempDir(), "disk")
+	check(t, errors.Join(os.Rename(data, disk), os.Symlink(disk, data)))
+	if out, err := restoreOnMounts(t, sh, "ro", []string{disk}, "--group", "ash"); err != nil {
+		t.Fatal(out)
+	}
+	sh.run(0, "up")
+}
+
 func TestNoReplicaStartsFromARestoreThatWasCutShort(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "backup", "site.zip")

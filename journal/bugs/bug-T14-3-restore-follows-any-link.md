@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [E49](bug-E49-restore-on-mount-points.md) followed every link down to the depth of `data`.
 
-**Fix.** It follows only a process's folder and its `data`.
+**Fix.** It follows only a process's folder and its `data`, and not to a disk that has gone read-only.
 
 **Test.** `TestARestoreLeavesEachFolderOnItsOwnDisk`.

@@ -132,7 +132,18 @@ func (f *Fleet) mayRejoin(r *Run, found *foundShare) bool {
 	taken := func(n int32) bool { return f.pool.nodes[n].share != nil }
 	unheard := func(s *share) bool { return s.member() && (s.agent.state != present || s.agent == found.agent) }
 	return atWork && r.replaces() && !r.over() && r.row.RestartBy == 0 && r.row.ScriptRestarts == state.Origin.Restarts &&
-		!slices.ContainsFunc(state.Nodes, taken) && (len(r.openVacancies()) > 0 || slices.ContainsFunc(r.shares, unheard))
+		!slices.ContainsFunc(state.Nodes, taken) && (f.replacedBy(r, state) != nil || len(r.openVacancies()) > 0 || slices.ContainsFunc(r.shares, unheard))
+}
+
+// replacedBy returns the run's share on just the node that a recruit's order names, or nil. One with more may only have shed that.
+func (f *Fleet) replacedBy(r *Run, recruit *wire.ShareState) *share {
+	for _, s := range r.shares {
+		if len(s.row.Nodes) == 1 && f.cluster.Nodes[s.row.Nodes[0]].Name == recruit.Origin.Replaces && !s.row.Lead && !s.hasLeft() && !s.row.Kept &&
+			s.start() < core.Time(r.row.Start).Add((&foundShare{state: recruit}).lateBy()) {
+			return s
+		}
+	}
+	return nil
 }
 
 func (f *Fleet) rejoin(r *Run, found *foundShare) {
@@ -146,6 +157,10 @@ func (f *Fleet) rejoin(r *Run, found *foundShare) {
 		s.row.Recruit.Lag = max(0, start-max(r.row.Start, r.Status.Started, r.row.ScriptBegan))
 		r.row.Nodes += int32(len(s.row.Nodes))
 		r.row.Lags += s.lagSeconds()
+	}
+	if old := f.replacedBy(r, state); old != nil && f.outlive(old, &wire.End{At: start, Detail: "it had been replaced before a restore"}) {
+		f.stopIfLeft(old)
+		f.judge(r)
 	}
 	f.takeNumber(r, state)
 	f.tellOf(r, f.env.Now(), "was found on "+f.hostList(s.row.Nodes)+" too, after a restore")

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 )
@@ -26,7 +28,7 @@ var ownDisk = regexp.MustCompile(`^([^/]+-(replica|agent)-\d+(/data)?)?$`)
 // move moves a file, or all that is in a folder, if there is one. Below is its path in the processes' folder.
 func move(from, to, below string) error {
 	info, err := os.Stat(from)
-	if !ownDisk.MatchString(below) || err != nil { // A link to a disk that is gone is moved like a file.
+	if !ownDisk.MatchString(below) || unix.Access(from, unix.W_OK) != nil { // A link to a disk that is gone or read-only is moved like a file.
 		info, err = os.Lstat(from)
 	}
 	switch {
