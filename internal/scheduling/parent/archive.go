@@ -79,6 +79,7 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 		s.Uses[piece].NodeSeconds += used
 		s.Uses[piece].Ended = run.Ended
 	}
+	s.Reason += partialCharge(job)
 	jobspec.ShowEarlierSizes(s, job.History)
 	return s
 }

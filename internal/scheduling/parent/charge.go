@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -86,4 +87,13 @@ func (r *runner) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Tim
 			}
 		}
 	}
+}
+
+// partialCharge returns what to add to the reason of a stored workflow, if its leader cancelled it with no word of a running piece.
+func partialCharge(job *tuttiv1.Job) string {
+	unheard := slices.IndexFunc(job.Runs, func(run *tuttiv1.PieceRun) bool { return run.Nodes == "" && run.Ended == 0 })
+	if job.Summary.State != tuttiv1.State_STATE_CANCELLED || job.Summary.Start == 0 || unheard < 0 {
+		return ""
+	}
+	return "; its charge is partial until " + job.Spec.Pieces[unheard].Cluster + " is heard"
 }
