@@ -35,6 +35,9 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		Outcome: state.Outcome, At: at, ExitCode: state.ExitCode, Detail: state.Detail,
 		CostsTry: state.CostsTry || state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE,
 	}
+	if recruit := s.row.Recruit; script && state.Outcome == wire.Outcome_OUTCOME_TIMEOUT && recruit.GetRegained() < recruit.GetFrozen() {
+		end.Outcome, end.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, jobspec.CutShort
+	}
 	row.Ran = row.Ran || s.started || state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
 	row.Losses.Unstarted = row.Losses.Unstarted || !s.started
 	if state.OutOfMemory {
@@ -58,7 +61,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		f.noteUnstarted(s, end, state.Detail == "" && !late)
 	case state.Killed && r.decided():
 		r.noteKilled(end.At)
-	case jobspec.Lost(state.Outcome):
+	case jobspec.Lost(end.Outcome):
 		addLoss(row.Losses, end)
 		if state.HadTasks {
 			row.TasksLostAt = min(cmp.Or(row.TasksLostAt, end.At), end.At)

@@ -133,7 +133,7 @@ func (f *Fleet) renewal(s *share) *wire.Renewal {
 		saved.Renewed = int64(p.renewed.Add(renewAhead))
 		f.saveHearing()
 	}
-	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime + int64(s.headStart())}
+	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime - s.row.Recruit.GetRegained() + int64(s.headStart())}
 }
 
 // reading returns the agent's clock in its latest report.
@@ -169,7 +169,7 @@ func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
 		s.row.Frozen = frozen
 		f.saveShare(s)
 	}
-	if frozen > r.row.Frozen {
+	if frozen += s.row.Recruit.GetFrozen(); frozen > r.row.Frozen {
 		r.row.Frozen, f.revise(r).Frozen = frozen, frozen
 	}
 	if s.frozen || frozen > r.row.Overtime || r.scriptFrozen() {

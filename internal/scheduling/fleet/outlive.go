@@ -82,7 +82,15 @@ func (r *Run) hasNodesBeside(s *share) bool {
 }
 
 // workEnds returns when the run reaches its limit.
-func (r *Run) workEnds() core.Time { return core.Time(r.Status.Started + r.row.Task.Limit) }
+func (r *Run) workEnds() core.Time { return r.LimitAt() + core.Time(r.regained()) }
+
+// regained returns how much frozen time has been added to the limit of the run's script.
+func (r *Run) regained() int64 {
+	if !r.row.Scripted {
+		return 0
+	}
+	return min(r.row.Frozen, r.row.Overtime)
+}
 
 // outlive takes the loss of a share that is still in the ledger, and reports whether that has left its run. If
 // not, the loss is the run's. The caller judges it in either case.

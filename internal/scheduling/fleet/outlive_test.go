@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -49,4 +50,19 @@ func replacing(t *testing.T) (*world, []*actor) {
 	w.launch(job1, task, 2)
 	w.pass(3 * time.Second)
 	return w, actors
+}
+
+func TestAScriptThatStartsAgainKeepsTheTimeThatItWasFrozen(t *testing.T) {
+	w, actors := replacing(t)
+	first := actors[0].order.Share
+	actors[0].at(actors[0].now(), func() { actors[0].tell(func(s *wire.ShareState) { s.FrozenFor = int64(2 * time.Second) }) })
+	w.pass(time.Second)
+	w.do(func(f *Fleet) {
+		f.Thaw(func(_ *Run, wanted time.Duration) time.Duration { return wanted })
+		f.restartByOwner(f.Run(job1))
+	})
+	w.pass(time.Second)
+	if order := actors[0].order; order.Share == first || time.Duration(order.Task.Limit+order.Setting.Spent) != time.Hour+2*time.Second {
+		t.Errorf("its order is %v", order)
+	}
 }

@@ -15,7 +15,7 @@ import (
 func (r *Run) extraGrace() time.Duration { return jobspec.ExtraGrace(r.row.Task.GetGrace()) }
 
 // LimitAt returns when a run that has started reaches its limit, at the earliest.
-func (r *Run) LimitAt() core.Time { return r.workEnds() }
+func (r *Run) LimitAt() core.Time { return core.Time(r.Status.Started + r.row.Task.Limit) }
 
 // Enforces reports whether all of the run's nodes are known to allow it a limit.
 func (r *Run) Enforces(limit time.Duration) bool {
@@ -47,7 +47,7 @@ func (f *Fleet) Prolong(id RunID, limit time.Duration) {
 
 // limitDue returns the limit that a share is to have. A recruit's counts from its own start.
 func (s *share) limitDue() int64 {
-	return s.run.row.Task.Limit - max(0, s.row.Recruit.GetStart()-s.run.Status.Started)
+	return s.run.row.Task.Limit - max(0, s.row.Recruit.GetStart()-s.run.Status.Started) + s.row.Recruit.GetRegained()
 }
 
 func (s *share) lacksLimit() bool {

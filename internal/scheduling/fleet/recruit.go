@@ -309,6 +309,7 @@ func (f *Fleet) admit(s *share) {
 	r, recruit, now := s.run, s.row.Recruit, f.env.Now()
 	recruit.Start, recruit.Signals = int64(now), r.row.Signals.GetCount()
 	if r.row.Scripted {
+		recruit.Frozen, recruit.Regained = r.row.Frozen, r.regained()
 		recruit.Lag = max(0, int64(now)-max(r.Status.Started, r.row.ScriptBegan))
 		r.row.Nodes += int32(len(s.row.Nodes))
 		r.row.Lags += s.lagSeconds()
@@ -326,7 +327,7 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 	r, recruit := s.run, s.row.Recruit
 	passed, task := max(0, recruit.Start-r.Status.Started), proto.CloneOf(order.Task)
 	order.Task, order.Lease = task, r.leaseToGive()
-	task.Limit, task.Restarts = task.Limit-passed, r.row.ScriptRestarts
+	task.Limit, task.Restarts = task.Limit-passed+recruit.Regained, r.row.ScriptRestarts
 	if r.row.Scripted {
 		order.Setting.Spent = passed
 	} else if !r.Status.Waiting {
