@@ -72,7 +72,7 @@ func (f *Fleet) dispensable(s *share) bool {
 	case row.Task.NoRequeue && !r.awaitsCue():
 		return false
 	case r.Status.Dismissed == wire.Outcome_OUTCOME_COMPLETED:
-		return true // It is a service, and the work has ended before it could be replaced.
+		return r.replaces() || r.hasNodesBeside(s) // It is a service, and the work has ended before it could be replaced.
 	}
 	return !r.over() && f.env.Now() < r.workEnds() && (r.replaces() || r.hasNodesBeside(s))
 }
