@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -29,6 +28,19 @@ func (p *Planner) admit() {
 	}
 }
 
+// admitInTime is admit for one of a batch's many arrivals, unless those have taken too long. It reports whether the seats are up to date.
+func (p *Planner) admitInTime() bool {
+	if len(p.quotas.stale)+len(p.quotas.misplaced) == 0 {
+		return true
+	} else if p.pace.admitting >= longBatch/4 {
+		return false
+	}
+	began := p.env.Now()
+	p.admit()
+	p.pace.admitting += p.env.Now().Sub(began)
+	return true
+}
+
 func (q *Queue) isMisplaced(e *Entry) bool {
 	return e.seat != nil && !e.seat.held && e.seat.late != (q.lateUntil(e) != 0)
 }
@@ -44,52 +56,6 @@ func (q *Queue) lateUntil(e *Entry) int64 {
 		return e.NotBefore
 	}
 	return 0
-}
-
-// turns goes through some lines together, which must not change meanwhile.
-type turns struct {
-	rests []line
-	// costs has those of each owner's seats so far.
-	costs map[*Member]int64
-}
-
-func newTurns(lines []*line) turns {
-	t := turns{costs: map[*Member]int64{}}
-	for _, l := range lines {
-		t.rests = append(t.rests, *l)
-	}
-	return t
-}
-
-// next returns nil after the last.
-func (t *turns) next() *seat {
-	var first *line
-	for i := range t.rests {
-		if l := &t.rests[i]; len(l.seats) > 0 && (first == nil || t.compare(l.seats[0], first.seats[0]) < 0) {
-			first = l
-		}
-	}
-	if first == nil {
-		return nil
-	}
-	// One owner's usage must not put back the others in a shared line, so nothing younger passes that.
-	for i := range t.rests {
-		if l := &t.rests[i]; len(l.seats) > 0 && len(l.owners) > 1 && l.seats[0].compare(first.seats[0]) < 0 {
-			first = l
-		}
-	}
-	s := first.seats[0]
-	if first.seats = first.seats[1:]; len(t.rests) > 1 && s.Queued() && s.takes() > 0 {
-		t.costs[s.Owner] += s.Cost
-	}
-	return s
-}
-
-func (t *turns) compare(a, b *seat) int {
-	if a.priority != b.priority {
-		return a.compare(b)
-	}
-	return cmp.Or(fairshare.CompareUse(a.Owner, b.Owner, t.costs[a.Owner], t.costs[b.Owner]), a.compare(b))
 }
 
 // reviewQuota lets the front of its lines pass, as far as that fits.

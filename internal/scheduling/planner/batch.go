@@ -50,7 +50,7 @@ func (p *Planner) MayStep() bool {
 func (p *Planner) NextStage() { p.pace.stride = stride{} }
 
 // EndBatch follows each.
-func (p *Planner) EndBatch() { p.memo, p.pace.stride = memo{}, stride{} }
+func (p *Planner) EndBatch() { p.memo, p.pace.stride, p.pace.admitting = memo{}, stride{}, 0 }
 
 // keepMemo follows the laying of a hold, given the spans that it had and the memo from before.
 func (p *Planner) keepMemo(h *Hold, had []Span, before memo) {

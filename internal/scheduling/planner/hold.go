@@ -214,7 +214,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	}
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
-	if p.admit(); pt.hold != h || pt.capped() || pt.isLate() {
+	if !p.admitInTime() && pt.seat != nil && h == nil || pt.hold != h || pt.capped() || pt.isLate() {
 		return nil
 	}
 	claim, way := p.chooseNodes(pt, view, start)

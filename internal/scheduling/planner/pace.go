@@ -62,8 +62,10 @@ type pace struct {
 
 	frontier frontier
 	stride   stride
-	fresh    freshening
-	courtesy courtesy
+	// admitting is how long this batch has spent on caps for its arrivals.
+	admitting time.Duration
+	fresh     freshening
+	courtesy  courtesy
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
@@ -286,7 +288,7 @@ func (c *pace) rest(now core.Time, cost time.Duration) {
 func (p *Planner) Arrive(e *Entry, replan func()) {
 	before := p.version
 	p.Add(e)
-	p.admit()
+	p.admitInTime()
 	replan()
 	p.pace.fresh.arrivals += p.version - before
 	p.spareLongPass(e, before)

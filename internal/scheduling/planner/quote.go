@@ -11,7 +11,7 @@ import (
 // Ask notes a request for a quote, which the next pass answers.
 func (p *Planner) Ask(m *wire.Ask) {
 	var pt *part
-	p.admit()
+	p.admitInTime()
 	// A dry ask's entry leaves the queue with its answer, so it is never a part that waits.
 	switch known := p.parts.byJob[m.Part.Job]; {
 	case m.Dry && known != nil && known.capped():
@@ -38,7 +38,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 	default:
 		pt = p.partFor(m.Part)
 	}
-	if p.admit(); pt.capped() {
+	if p.admitInTime(); pt.capped() {
 		p.quoteCapped(m, pt)
 		return
 	}
