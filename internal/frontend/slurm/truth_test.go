@@ -8,11 +8,15 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/frontend/once"
+	"tutti/internal/lab/apitest"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func cutOff(id uint64) *tuttiv1.Summary {
@@ -144,5 +148,28 @@ func TestMinutesAddedWithADependencyAreAddedToEachTasksLimit(t *testing.T) {
 	defer r.mu.Unlock()
 	if limits[2001] != 65 || limits[3001] != 3660 {
 		t.Errorf("the limits are %v", limits)
+	}
+}
+
+func TestALongerLimitForARunningJobKeepsItsKey(t *testing.T) {
+	r, calls := newRig(t), 0
+	r.refuse = func(call apitest.Call) error {
+		if request, ok := call.Request.(*tuttiv1.UpdateRequest); ok {
+			if calls++; calls == 2 && request.Key != "mine" {
+				t.Errorf("it has the key %q", request.Key)
+			}
+		}
+		return connect.NewError(connect.CodeFailedPrecondition, jobspec.TooLateForLimit)
+	}
+	c, err := client.Open("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	c.Change(t.Context(), patience, &tuttiv1.ChangeRequest{Ids: []uint64{1001}, Limit: new(60.0), Key: "mine"})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if calls != 2 {
+		t.Errorf("it made %d calls", calls)
 	}
 }
