@@ -3,12 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -18,136 +18,105 @@ func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.De
 	if err != nil {
 		return err
 	}
-	walk := circleWalk{Client: c, own: own.Summary, namesakes: map[string][]*tuttiv1.Summary{}, arrays: map[uint64]*tuttiv1.Job{}}
-	seen := map[uint64]bool{0: true}
+	walk := circleWalk{Client: c, own: map[uint64]bool{}, seen: map[stop]bool{{}: true}, namesakes: map[uint64]bool{}}
+	walk.own[id], walk.own[own.Summary.ArrayId] = true, true
+	if own.Summary.ArrayId == id {
+		for _, task := range tasksOf(id, own.Spec.GetArray()) {
+			walk.own[task] = true
+		}
+	}
 	for _, first := range after {
-		for line := []uint64{walk.standsFor(first.GetJob())}; len(line) > 0; line = line[1:] {
-			if seen[line[0]] {
-				continue
-			}
-			seen[line[0]] = true
-			job, err := c.Peek(ctx, line[0])
-			if refusedAs(err, connect.CodeOutOfRange) {
-				continue // It has expired, and so waits for nothing.
-			} else if err != nil {
-				return err
-			}
-			if line[0] == id || job.Summary.ArrayId == id {
+		// Details leaves out a job that is not there. The scheduler refuses a dependency with none.
+		if _, err := c.Peek(ctx, cmp.Or(first.GetJob(), id)); err != nil && !refusedAs(err, connect.CodeOutOfRange) {
+			return err
+		}
+		walk.visit(stop{id: first.GetJob()})
+		for len(walk.next) > 0 {
+			if slices.ContainsFunc(walk.next, func(s stop) bool { return walk.own[s.id] && !s.gate }) {
 				return refusal(connect.CodeInvalidArgument, "job %d cannot wait for job %d, which cannot end before it does", id, first.Job)
 			}
-			awaited, err := walk.awaitedBy(ctx, job)
-			if err != nil {
+			if err := walk.step(ctx); err != nil {
 				return err
 			}
-			line = append(line, awaited...)
 		}
 	}
 	return nil
 }
 
-// A circleWalk follows dependencies in search of one job.
+func tasksOf(id uint64, array *tuttiv1.Array) (tasks []uint64) {
+	indices, _ := jobspec.Indices(array.GetIndices()) // A job that is no array has none.
+	for place := range indices {
+		tasks = append(tasks, jobspec.TaskID(id, place))
+	}
+	return tasks
+}
+
+// A stop is a job or an array that must end first. A gate is only what an array waits for as a whole, and so leads to none of its tasks.
+type stop struct {
+	id   uint64
+	gate bool
+}
+
+// A circleWalk follows unmet dependencies, a level in each call.
 type circleWalk struct {
 	*Client
-	own *tuttiv1.Summary
-	// namesakes has, for each owner of a singleton, the parent's jobs that have not been followed.
-	namesakes map[string][]*tuttiv1.Summary
-	arrays    map[uint64]*tuttiv1.Job
+	// own has what cannot end before the job that is being changed has started.
+	own  map[uint64]bool
+	seen map[stop]bool
+	next []stop
+	// namesakes has the parent's jobs whose earlier ones of the same name have been visited.
+	namesakes map[uint64]bool
 }
 
-// standsFor takes a wait for a task's whole array as one for that task.
-func (w *circleWalk) standsFor(id uint64) uint64 {
-	if id != 0 && id == w.own.ArrayId {
-		return w.own.Id
-	}
-	return id
-}
-
-func (w *circleWalk) awaitedBy(ctx context.Context, job *tuttiv1.Job) (ids []uint64, err error) {
-	s := job.Summary
-	switch {
-	case jobspec.Finished(s.State) || jobspec.Underway(s.State) && s.ArrayId != s.Id:
-		return nil, nil
-	case s.ArrayId == 0:
-		return w.awaitedAsAWhole(ctx, job)
-	case w.arrays[s.ArrayId] == nil:
-		if w.arrays[s.ArrayId], err = w.Peek(ctx, s.ArrayId); err == nil {
-			ids, err = w.awaitedAsAWhole(ctx, w.arrays[s.ArrayId])
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	more, err := w.awaitedByTasks(ctx, w.arrays[s.ArrayId], s.Id)
-	return append(ids, more...), err
-}
-
-// awaitedByTasks returns what one of an array's tasks waits for by itself, or with the array's id, any of them.
-func (w *circleWalk) awaitedByTasks(ctx context.Context, array *tuttiv1.Job, id uint64) (ids []uint64, _ error) {
-	indexOf := map[uint64]uint32{}
-	indices, _ := jobspec.Indices(array.Spec.GetArray().GetIndices()) // Its scheduler has checked them.
-	for place, index := range indices {
-		if task := jobspec.TaskID(array.Summary.Id, place); id == task || id == array.Summary.Id {
-			indexOf[task] = index
-		}
-	}
-	tasks, err := w.Details(ctx, slices.Collect(maps.Keys(indexOf)))
-	if err != nil && !refusedAs(err, connect.CodeOutOfRange) {
-		return nil, err
-	}
-	awaited, counterparts := map[uint64]bool{}, jobspec.Counterparts(array.Spec)
-	for task, index := range indexOf {
-		after := tasks[task].GetAfter()
-		if len(after) == 0 {
-			after = counterparts(index)
-		}
-		for _, d := range after {
-			awaited[d.Job] = true
-		}
-	}
-	for _, d := range array.Spec.GetAfter() {
-		gatherTasks(awaited, d)
-	}
-	for id := range awaited {
-		ids = append(ids, w.standsFor(id))
-	}
-	return ids, nil
-}
-
-// gatherTasks puts an array that is followed task by task in place of its tasks, if all are awaited. That spares a call for each.
-func gatherTasks(awaited map[uint64]bool, followed *tuttiv1.Dependency) {
-	indices, _ := jobspec.Indices(followed.Indices) // Other dependencies have none.
-	for place := range indices {
-		if !awaited[jobspec.TaskID(followed.Job, place)] {
-			return
-		}
-	}
-	for place := range indices {
-		delete(awaited, jobspec.TaskID(followed.Job, place))
-		awaited[followed.Job] = true
+func (w *circleWalk) visit(s stop) {
+	if !w.seen[s] {
+		w.seen[s], w.next = true, append(w.next, s)
 	}
 }
 
-func (w *circleWalk) awaitedAsAWhole(ctx context.Context, job *tuttiv1.Job) (ids []uint64, err error) {
-	s := job.Summary
-	for _, d := range job.Spec.GetAfter() {
-		if !jobspec.TaskByTask(job.Spec, d) {
-			ids = append(ids, w.standsFor(d.Job))
+func (w *circleWalk) step(ctx context.Context) error {
+	level, ids := w.next, make([]uint64, len(w.next))
+	for i, s := range level {
+		ids[i] = s.id
+	}
+	w.next = nil
+	jobs, err := w.Details(ctx, ids)
+	if err != nil && !refusedAs(err, connect.CodeOutOfRange) { // What has expired waits for nothing.
+		return err
+	}
+	for _, s := range level {
+		job := jobs[s.id]
+		if array := job.GetArrayId(); array != 0 {
+			w.visit(stop{id: array, gate: true})
+		} else if !s.gate {
+			for _, task := range tasksOf(s.id, job.GetArray()) {
+				w.visit(stop{id: task})
+			}
+		}
+		for _, d := range job.GetUnmet() {
+			w.visit(stop{id: d.Job})
+			if d.Kind == tuttiv1.Dependency_KIND_SINGLETON && core.GroupOf(d.Job) == core.ParentGroup && !w.namesakes[d.Job] {
+				if err := w.visitNamesakes(ctx, d.Job); err != nil {
+					return err
+				}
+			}
 		}
 	}
-	if !jobspec.Singleton(job.Spec) {
-		return ids, nil
+	return nil
+}
+
+// visitNamesakes takes the last that a singleton waits for, and visits those before it.
+func (w *circleWalk) visitNamesakes(ctx context.Context, id uint64) error {
+	last, err := w.Peek(ctx, id)
+	if err != nil {
+		return err
 	}
-	others, listed := w.namesakes[s.User]
-	if !listed {
-		others, err = w.List(ctx, Filter{User: s.User, Schedulers: []string{"parent"}, SkipEstimates: true, Partial: true})
-	}
-	w.namesakes[s.User] = slices.DeleteFunc(others, func(other *tuttiv1.Summary) bool {
-		id := cmp.Or(other.ArrayId, other.Id)
-		if other.Name != s.Name || id >= s.Id {
-			return false
+	others, err := w.List(ctx, Filter{User: last.Summary.User, Schedulers: []string{"parent"}, SkipEstimates: true, Partial: true})
+	for _, other := range others {
+		if earlier := cmp.Or(other.ArrayId, other.Id); other.Name == last.Summary.Name && earlier <= id {
+			w.namesakes[earlier] = true
+			w.visit(stop{id: earlier})
 		}
-		ids = append(ids, w.standsFor(id))
-		return true
-	})
-	return ids, err
+	}
+	return err
 }

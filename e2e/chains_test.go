@@ -138,6 +138,15 @@ func TestACircleIsRefusedThroughATask(t *testing.T) {
 		tutti after --to ${third}_2 ${first}_1; echo other $?`, "whole 2", "sibling 0", "counterpart 2", "followers 2", "unfollowed 0", "other 0")
 }
 
+func TestNoCircleIsSeenThroughWhatATaskNoLongerWaitsFor(t *testing.T) {
+	s := newSite(t)
+	s.wantTyped(`submit="tutti submit -q -M ash -t 1m --command true --hold"
+		first=$($submit -a 1-10000) && second=$($submit -a 2-10000 --after aftercorr:$first) &&
+		tutti after --to $second $($submit); echo large $?
+		tutti after --to none ${second}_2 && tutti after --to ${second}_2 ${first}_2; echo cleared $?
+		tutti cancel ${second}_3 && tutti after --to afterany:$second ${first}_3; echo cancelled $?`, "large 0", "cleared 0", "cancelled 0")
+}
+
 func TestNewDependenciesReplaceAllOfAnArrays(t *testing.T) {
 	sh, _ := newOperatedSite(t, smallSite)
 	submit := func(flags string) string {

@@ -3438,13 +3438,17 @@ type Details struct {
 	// Pieces have no scripts.
 	Pieces []*Piece `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	// Paths has an entry for each piece. Only the owner and admins get any.
-	Paths         []*Paths      `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
-	Begin         float64       `protobuf:"fixed64,4,opt,name=begin,proto3" json:"begin,omitempty"`
-	Array         *Array        `protobuf:"bytes,5,opt,name=array,proto3" json:"array,omitempty"`
-	After         []*Dependency `protobuf:"bytes,6,rep,name=after,proto3" json:"after,omitempty"`
-	NoRequeue     bool          `protobuf:"varint,7,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
-	Attempt       uint32        `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	FalseStarts   uint32        `protobuf:"varint,9,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	Paths       []*Paths      `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Begin       float64       `protobuf:"fixed64,4,opt,name=begin,proto3" json:"begin,omitempty"`
+	Array       *Array        `protobuf:"bytes,5,opt,name=array,proto3" json:"array,omitempty"`
+	After       []*Dependency `protobuf:"bytes,6,rep,name=after,proto3" json:"after,omitempty"`
+	NoRequeue   bool          `protobuf:"varint,7,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	Attempt     uint32        `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	FalseStarts uint32        `protobuf:"varint,9,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Unmet has what it still waits for. A task also waits for its array's.
+	Unmet []*Dependency `protobuf:"bytes,10,rep,name=unmet,proto3" json:"unmet,omitempty"`
+	// ArrayId is set for a task.
+	ArrayId       uint64 `protobuf:"varint,11,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3538,6 +3542,20 @@ func (x *Details) GetAttempt() uint32 {
 func (x *Details) GetFalseStarts() uint32 {
 	if x != nil {
 		return x.FalseStarts
+	}
+	return 0
+}
+
+func (x *Details) GetUnmet() []*Dependency {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
+func (x *Details) GetArrayId() uint64 {
+	if x != nil {
+		return x.ArrayId
 	}
 	return 0
 }
@@ -7358,7 +7376,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"f\n" +
 	"\x0fDetailsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\x12,\n" +
-	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\xae\x02\n" +
+	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\xf5\x02\n" +
 	"\aDetails\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12%\n" +
@@ -7369,7 +7387,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"no_requeue\x18\a \x01(\bR\tnoRequeue\x12\x18\n" +
 	"\aattempt\x18\b \x01(\rR\aattempt\x12!\n" +
-	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\"\x8d\x01\n" +
+	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\x12*\n" +
+	"\x05unmet\x18\n" +
+	" \x03(\v2\x14.tutti.v1.DependencyR\x05unmet\x12\x19\n" +
+	"\barray_id\x18\v \x01(\x04R\aarrayId\"\x8d\x01\n" +
 	"\x05Paths\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +
@@ -7859,90 +7880,91 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	40,  // 40: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
 	10,  // 41: tutti.v1.Details.array:type_name -> tutti.v1.Array
 	11,  // 42: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	19,  // 43: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,   // 44: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	12,  // 45: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	19,  // 46: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,   // 47: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	19,  // 48: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	82,  // 49: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	15,  // 50: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	19,  // 51: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	19,  // 52: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	1,   // 53: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	6,   // 54: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	54,  // 55: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	57,  // 56: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	60,  // 57: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	57,  // 58: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	83,  // 59: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	13,  // 60: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	60,  // 61: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	13,  // 62: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	84,  // 63: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	85,  // 64: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	63,  // 65: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	63,  // 66: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	68,  // 67: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	69,  // 68: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	71,  // 69: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	86,  // 70: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	87,  // 71: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	7,   // 72: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	68,  // 73: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	70,  // 74: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	69,  // 75: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	74,  // 76: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	13,  // 77: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	77,  // 78: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	19,  // 79: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	9,   // 80: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	13,  // 81: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27,  // 82: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29,  // 83: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31,  // 84: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33,  // 85: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35,  // 86: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37,  // 87: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41,  // 88: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	72,  // 89: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	75,  // 90: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43,  // 91: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45,  // 92: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47,  // 93: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	78,  // 94: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49,  // 95: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 96: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55,  // 97: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58,  // 98: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61,  // 99: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	66,  // 100: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	64,  // 101: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	28,  // 102: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30,  // 103: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32,  // 104: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34,  // 105: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36,  // 106: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38,  // 107: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42,  // 108: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	73,  // 109: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	76,  // 110: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44,  // 111: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46,  // 112: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48,  // 113: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	79,  // 114: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50,  // 115: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 116: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56,  // 117: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59,  // 118: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62,  // 119: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67,  // 120: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	65,  // 121: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	102, // [102:122] is the sub-list for method output_type
-	82,  // [82:102] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	11,  // 43: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	19,  // 44: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,   // 45: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	12,  // 46: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	19,  // 47: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,   // 48: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	19,  // 49: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	82,  // 50: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	15,  // 51: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	19,  // 52: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	19,  // 53: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	1,   // 54: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	6,   // 55: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	54,  // 56: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	57,  // 57: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	60,  // 58: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	57,  // 59: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	83,  // 60: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	13,  // 61: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	60,  // 62: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	13,  // 63: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	84,  // 64: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	85,  // 65: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	63,  // 66: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	63,  // 67: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	68,  // 68: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	69,  // 69: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	71,  // 70: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	86,  // 71: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	87,  // 72: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	7,   // 73: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	68,  // 74: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	70,  // 75: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	69,  // 76: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	74,  // 77: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	13,  // 78: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	77,  // 79: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	19,  // 80: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	9,   // 81: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	13,  // 82: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27,  // 83: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29,  // 84: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31,  // 85: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33,  // 86: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35,  // 87: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37,  // 88: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41,  // 89: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	72,  // 90: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	75,  // 91: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43,  // 92: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45,  // 93: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47,  // 94: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	78,  // 95: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49,  // 96: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 97: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55,  // 98: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58,  // 99: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61,  // 100: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	66,  // 101: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	64,  // 102: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	28,  // 103: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30,  // 104: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32,  // 105: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34,  // 106: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36,  // 107: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38,  // 108: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42,  // 109: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	73,  // 110: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	76,  // 111: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44,  // 112: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46,  // 113: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48,  // 114: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	79,  // 115: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50,  // 116: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 117: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56,  // 118: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59,  // 119: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62,  // 120: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67,  // 121: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	65,  // 122: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	103, // [103:123] is the sub-list for method output_type
+	83,  // [83:103] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
