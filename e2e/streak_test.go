@@ -73,18 +73,3 @@ func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {
 		t.Errorf("the drains are %q", drains)
 	}
 }
-
-func TestANodeOnWhichAloneOneUsersScriptKeepsFailingIsTakenOut(t *testing.T) {
-	s := newSiteWithBadNode(t, 1, "unshare -m") // The script itself tells the nodes apart.
-	submit := func(exclude string) *tuttiv1.JobSpec {
-		spec := s.spec(1, 3*time.Minute, "[ $SLURMD_NODENAME != ash2 ] && sleep 180")
-		spec.Pieces[0].Exclude = exclude
-		return spec
-	}
-	s.running(submit("ash2"))
-	for range 6 {
-		s.finish(s.submit(submit("ash[1,3-4]")).Id, tuttiv1.State_STATE_FAILED)
-	}
-	s.eventually("a drain", func() bool { return s.drainsOfAsh() != nil })
-	s.wantDrained("ash2", "job after job")
-}

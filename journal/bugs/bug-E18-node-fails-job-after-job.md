@@ -10,6 +10,6 @@
 
 **What failed.** The first rule (e767f849) wanted two such users, and looked only at every third failure. The node failed 14 of the 30 jobs. The second let an array with a typo drain a sound node, as a model found. So a user who also fails elsewhere, and has completed nothing since, does not count (`TestScriptsThatFailEverywhereTakeNoNodeOut`).
 
-**What stays.** This narrows the bug. The jobs of the streak stay failed, since their scripts ran and exited by themselves. One user's failures drain it only if they are of one script, which runs or has completed on a node of the same kind. With no such run, an array with a typo on the only free node gives the same reports. With one, six bad inputs in a row can cost a sound node 10 minutes. The node fails six more jobs each time that it returns. A jury whose five machines all lack a mount still fails a sound job.
+**What stays.** This narrows the bug. The jobs of the streak stay failed, since their scripts ran and exited by themselves. One user's failures drain nothing: the tasks of an array that fail for their own inputs also gather on the one free node, and look the same. The node fails six more jobs each time that it returns. A jury whose five machines all lack a mount still fails a sound job.
 
-**Test.** `TestANodeThatFailsSeveralUsersScriptsInARowIsTakenOut` and `TestANodeOnWhichAloneOneUsersScriptKeepsFailingIsTakenOut`. `TestANodeThatFailsOneUsersScriptsInARowIsTakenOut` is expected to fail.
+**Test.** `TestANodeThatFailsSeveralUsersScriptsInARowIsTakenOut`. `TestANodeThatFailsOneUsersScriptsInARowIsTakenOut` is expected to fail.

@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"fmt"
-	"hash/fnv"
 	"maps"
 	"slices"
 	"strings"
@@ -14,13 +12,12 @@ import (
 
 // A machine may lack what only scripts' own commands need. Each job then fails at once, and leaves it free for the next. No one
 // such end says whose fault it is. So a machine is taken out after a streak of them, for several users, one of whom fares
-// well elsewhere. A user whose scripts only fail elsewhere too does not count. One user's streak is enough if it is all of one
-// script, which has failed nowhere else, and works on a machine of the same kind.
+// well elsewhere. A user whose scripts only fail elsewhere too does not count.
 const (
 	streakLength = 6
 	// atOnce is how soon a script must fail to count.
 	atOnce       = 30 * time.Second
-	streakReason = unfitReason + "job after job has failed at once"
+	streakReason = unfitReason + "job after job has failed at once, for several users"
 )
 
 // streaks are not saved, so a new leader counts afresh.
@@ -33,8 +30,6 @@ type streaks struct {
 type streak struct {
 	length int
 	since  core.Time
-	// script is a digest of the one that has failed each time, or zero.
-	script uint64
 }
 
 // A luck has a user's latest completion, and latest failures on two machines.
@@ -44,16 +39,8 @@ type luck struct {
 }
 
 type sighting struct {
-	agent  *peer
-	at     core.Time
-	script uint64
-}
-
-// scriptDigest tells apart the scripts of runs, and the kinds of node that they run on.
-func (f *Fleet) scriptDigest(s *share) uint64 {
-	digest := fnv.New64a()
-	fmt.Fprintln(digest, f.cluster.Nodes[s.row.Nodes[0]].Class, s.run.script.GetText())
-	return digest.Sum64()
+	agent *peer
+	at    core.Time
 }
 
 func (s sighting) latelyApartFrom(p *peer, now core.Time) bool {
@@ -66,9 +53,9 @@ func (f *Fleet) followStreak(s *share, end *wire.ShareState) {
 		return
 	}
 	all, p, now := &f.unfit.streaks, s.agent, f.env.Now()
-	all.note(s.run.row.Task.User, sighting{p, now, f.scriptDigest(s)}, end)
+	all.note(s.run.row.Task.User, sighting{p, now}, end)
 	users, length := all.against(p, now)
-	if length >= streakLength && f.mayDrainFor(strings.TrimPrefix(streakReason, unfitReason), p) && f.anyFaresWell(users, p) {
+	if length >= streakLength && len(users) > 1 && f.mayDrainFor(strings.TrimPrefix(streakReason, unfitReason), p) && f.anyFaresWell(users, p) {
 		delete(all.failed, p)
 		f.takeOut(f.nodesOf(p, func(reason string) bool { return reason == "" }), streakReason)
 	}
@@ -97,19 +84,17 @@ func (all *streaks) note(user string, seen sighting, end *wire.ShareState) {
 		all.failed[p] = map[string]*streak{}
 	}
 	if all.failed[p][user] == nil {
-		all.failed[p][user] = &streak{since: seen.at, script: seen.script}
+		all.failed[p][user] = &streak{since: seen.at}
 	}
-	here := all.failed[p][user]
-	if here.length++; here.script != seen.script {
-		here.script = 0
-	}
+	all.failed[p][user].length++
 }
 
 // against returns the users whose failures count against a machine, and how many those are.
 func (all *streaks) against(p *peer, now core.Time) (users []string, length int) {
 	for _, user := range slices.Sorted(maps.Keys(all.failed[p])) {
 		own, here := all.luck[user], all.failed[p][user]
-		if !own.failsApartFrom(p, now) || own.completed.at > here.since {
+		failsElsewhere := own.failed[0].latelyApartFrom(p, now) || own.failed[1].latelyApartFrom(p, now)
+		if !failsElsewhere || own.completed.at > here.since {
 			users, length = append(users, user), length+here.length
 		}
 	}
@@ -118,9 +103,6 @@ func (all *streaks) against(p *peer, now core.Time) (users []string, length int)
 
 // anyFaresWell reports whether one of some users has a script running on another machine, or has just completed one there.
 func (f *Fleet) anyFaresWell(users []string, suspect *peer) bool {
-	if len(users) == 1 {
-		return f.scriptFaresWell(users[0], suspect)
-	}
 	for _, r := range f.runs { //nolint:gocritic // any will do
 		if r.row.Scripted && r.lead != nil && r.lead.agent != suspect && r.lead.started && !r.decided() && slices.Contains(users, r.row.Task.GetUser()) {
 			return true
@@ -129,23 +111,4 @@ func (f *Fleet) anyFaresWell(users []string, suspect *peer) bool {
 	return slices.ContainsFunc(users, func(user string) bool {
 		return f.unfit.streaks.luck[user].completed.latelyApartFrom(suspect, f.env.Now())
 	})
-}
-
-func (l *luck) failsApartFrom(p *peer, now core.Time) bool {
-	return l.failed[0].latelyApartFrom(p, now) || l.failed[1].latelyApartFrom(p, now)
-}
-
-// scriptFaresWell is anyFaresWell for the one script of a user's streak.
-func (f *Fleet) scriptFaresWell(user string, suspect *peer) bool {
-	own, here, now := f.unfit.streaks.luck[user], f.unfit.streaks.failed[suspect][user], f.env.Now()
-	if here.script == 0 || own.failsApartFrom(suspect, now) {
-		return false
-	}
-	for _, r := range f.runs { //nolint:gocritic // any will do
-		hasLasted := r.Status.Started != 0 && core.Time(r.Status.Started) <= here.since+(now-here.since)/2 && !r.decided()
-		if hasLasted && r.lead != nil && r.lead.agent != suspect && r.row.Task.GetUser() == user && f.scriptDigest(r.lead) == here.script {
-			return true
-		}
-	}
-	return own.completed.latelyApartFrom(suspect, now) && own.completed.script == here.script
 }
