@@ -77,3 +77,20 @@ func TestANewLeaderWaitsForTheEpilogOfAMachineThatItHasNotHeard(t *testing.T) {
 	s.wantAt(50, "next", pending)
 	s.wantAt(65, "next", running)
 }
+
+func TestANewLeaderDoesNotWaitForAnEpilogThatHasEnded(t *testing.T) {
+	s := machines(t)
+	quick, slow := slowEpilogs(), slowEpilogs()
+	quick.Prolog, quick.Epilog, slow.Prolog = "a1", []float64{1, 1}, "a[2-4]"
+	s.send(0, quick)
+	s.send(0, slow)
+	next := job("next", "ann", 100, on("c", 1))
+	next.AfterOK = []string{"j"}
+	s.send(3, job("j", "ann", 10, on("a", 4)))
+	s.send(4, next)
+	s.RunUntil(20)
+	s.silence(trace.Die, "a1", 0)
+	s.send(25, fault(trace.Kill, "a", trace.Leader, 5))
+	s.wantAt(50, "next", pending)
+	s.wantAt(65, "next", running)
+}

@@ -16,7 +16,7 @@ It uses port 0, since a connection to `TUTTI_PORT` would be taken for a partner'
 **Wrong guesses.** 49f69268 blamed any silent agent if the roll call was not whole. The outcome then depended on the order of reports, and on faults that the script could not have felt, so be3e518d took it out.
 d400adcd requeued such a job. The tester's job then failed for good on what its first run had left, and one that had failed by itself would have run twice.
 
-**Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails is held.
+**Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails is held. A model tester showed that for two nodes which never had a route. Either may be a job's first node, which has always needed one.
 
 **What stays open.** A cut that heals before the script exits, one of a network that Tutti does not use, and one between pieces that have a tunnel or a firewall between them. Those look like a script's own failure while an agent is out of touch, which must stand.
 

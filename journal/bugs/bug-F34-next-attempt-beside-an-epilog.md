@@ -14,6 +14,7 @@
 
 **A machine that returns.** To wait for a lost machine's epilog would keep every job that loses a node from running again. So the epilog waits instead. An agent runs none by itself after a share that was lost or is long over,
 and the fleet does not dismiss the node while a later attempt runs or stages in. The node counts as down meanwhile, which may be for the job's whole limit.
+A model tester showed that this attempt cannot have it as a replacement either, and may be requeued for want of a node. We kept that, since the epilog could otherwise delete its work.
 A cluster knows only its own runs. So the epilog still runs beside an attempt on another cluster, and so does that of a machine which was lost before the script began.
 
 **Test.** `TestTheNextAttemptWaitsForTheLastOnesEpilog`, `TestADependentWaitsForAnEpilogOnAMachineThatStaysSilent` and `TestTheEpilogOfALostMachineDoesNotRunBesideTheNextAttempt`.

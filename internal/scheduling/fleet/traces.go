@@ -21,7 +21,7 @@ type trace struct {
 	stageIns []*stageIn
 	epilogs  map[int32]bool
 	// saved has the nodes of those epilogs that a new leader would know of.
-	saved map[int32]bool
+	saved []int32
 	// held has the berths that wait to stage in.
 	held  []*Berth
 	timer timers.Timer
@@ -30,7 +30,7 @@ type trace struct {
 
 func (f *Fleet) traceOf(job uint64) *trace {
 	if f.traces[job] == nil {
-		f.traces[job] = &trace{job: job, epilogs: map[int32]bool{}, saved: map[int32]bool{}}
+		f.traces[job] = &trace{job: job, epilogs: map[int32]bool{}}
 	}
 	return f.traces[job]
 }
@@ -181,26 +181,26 @@ func (f *Fleet) reviewTrace(t *trace) {
 	}
 }
 
-// saveEpilogs writes only when another has come due, or the last has ended.
 func (f *Fleet) saveEpilogs(t *trace) {
-	key, had := core.NumberKey(stagingTable, t.job, 0), len(t.saved)
-	for n := range t.epilogs { //nolint:gocritic // it fills a map
-		if step := f.pool.nodes[n].step; step == used || step == tidying {
-			t.saved[n] = true
-		}
-	}
-	if len(t.saved) > had {
-		f.env.Put(key, &rows.FleetStaging{Job: t.job, Tidying: slices.Sorted(maps.Keys(t.saved))})
-	} else if had > 0 && len(t.epilogs) == 0 {
-		clear(t.saved)
+	due := slices.DeleteFunc(slices.Sorted(maps.Keys(t.epilogs)), func(n int32) bool {
+		node := &f.pool.nodes[n]
+		return node.step != used && node.step != tidying && node.mayTidyFor == nil
+	})
+	switch key := core.NumberKey(stagingTable, t.job, 0); {
+	case slices.Equal(due, t.saved):
+	case len(due) == 0:
 		f.env.Delete(key)
+	default:
+		f.env.Put(key, &rows.FleetStaging{Job: t.job, Tidying: due})
 	}
+	t.saved = due
 }
 
 func (f *Fleet) loadEpilogs(row *rows.FleetStaging) {
 	t := f.traceOf(row.Job)
+	t.saved = row.Tidying
 	for _, n := range row.Tidying {
-		t.saved[n], t.epilogs[n] = true, true
+		t.epilogs[n] = true
 		f.pool.nodes[n].mayTidyFor = append(f.pool.nodes[n].mayTidyFor, row.Job)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -47,4 +48,10 @@ func (w *workflow) failedAsWorkEnded(v verdict, runs []*wire.RunStatus) bool {
 	v.run = proto.CloneOf(v.run)
 	v.run.Stopped = int64(jobspec.Stopped(v.run).Add(jobspec.Simultaneous))
 	return w.outlivedWork(runs, v)
+}
+
+// workMayBeEnding reports whether the other pieces are spared for now, to see whether a service failed only as they hung up.
+func (r *runner) workMayBeEnding(w *workflow, v verdict) bool {
+	piece := w.spec.Pieces[v.piece]
+	return piece.Service && piece.Script != nil && v.outcome == wire.Outcome_OUTCOME_FAILED && !r.reached(w, core.Time(v.run.GetStopped()).Add(jobspec.Simultaneous))
 }

@@ -29,7 +29,7 @@ func (r *runner) stepRunning(w *workflow) {
 	switch v, bad := r.judge(w); {
 	case w.recalled():
 		r.stopToRequeue(w)
-	case bad && r.mayBeCleared(w, v):
+	case bad && (r.mayBeCleared(w, v) || r.workMayBeEnding(w, v)):
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):
 		r.stop(w, v)
 	case w.every((*part).ended):

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -71,5 +72,17 @@ func TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost(t *testing.T
 		if job := r.job(); job.Ended != 0 || (job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES) != (name == "unharmed") {
 			t.Errorf("with a partner that was %s, it is %v", name, job.Summary)
 		}
+	}
+}
+
+func TestAModelHasAMomentToEndAfterItsServiceFails(t *testing.T) {
+	r := serviceGoing(t)
+	r.report(a, running(a, core.LeaseStep))
+	r.until(101)
+	r.report(b, stopped(b, failed, 101, 0))
+	atOnce := r.job().Summary.Reason
+	r.until(101.3)
+	if later := r.job().Summary.Reason; strings.HasPrefix(atOnce, "stopping") || !strings.HasPrefix(later, "stopping") {
+		t.Errorf("its reason is %q, and then %q", atOnce, later)
 	}
 }
