@@ -37,3 +37,11 @@ I had expected the first two to be real: a piece that outlived its partner by 44
 | 70437463986720 | A job timed out in waiting for its needs | A second feature had raised its limit past its runtime, but not past its waits |
 
 Seed 31877178551960219 no longer fails, and was not traced. Seeds 18025462413393985, 4573968372000503 and 45047197549846455 were passed on as real.
+
+## What went wrong
+
+My first sweep stopped at seed 640, just short of those with long queues. The default of 1,000 then stood still at 69%, in 10 GB:
+a seed that played a restore still got the twelve days that bookings add to a long queue. The reviewer had warned of exactly that.
+
+A second model read the new excuses, and found three wider than their cases. A service must now end as its cluster comes back, a released job must
+really have been set apart, and an end counts as heard only if no outage stood in its way.

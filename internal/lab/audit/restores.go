@@ -55,3 +55,11 @@ func (h *history) forgot(cluster string, a *attempt, by float64) bool {
 		return f.Backup != nil && f.Target == cluster && *f.Backup <= a.lastEnd+lag && a.firstStart <= f.At+lag && f.At <= by
 	})
 }
+
+// disowned reports whether a run ended untold as its cluster came back from a restore.
+func (h *history) disowned(run *record.Run) bool {
+	return run.Told == nil && slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return f.Backup != nil && f.Target == run.Cluster && run.Start <= f.At && f.At <= endOf(run) &&
+			endOf(run) <= h.faults.deadline(f.At, lag, down|silent, []string{run.Cluster})
+	})
+}

@@ -74,7 +74,9 @@ func (h *history) unmet(j *job, w wait, start float64) string {
 		for _, other := range before {
 			n, heard := len(other.attempts), start
 			if n > 0 && other.attempts[n-1].completed() && j.workflow != other.workflow {
-				heard = other.attempts[n-1].lastEnd // Another scheduler does not forget that end.
+				if end := other.attempts[n-1].lastEnd; !h.faults.butFailovers().during(end, end, down|cut, slices.Concat(j.groups(), other.groups())) {
+					heard = end // Another scheduler does not forget that end.
+				}
 			}
 			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, heard) {
 				return "before " + strconv.Quote(other.id) + " had ended"

@@ -38,7 +38,7 @@ func (r *run) addBookings(t *trace.Trace, d dice) {
 	}
 	// Starts lie among the jobs' ends, or the faults'.
 	arrivals, reach := max(1, jobs[len(jobs)-1].At), t.Stop+2*overtime
-	if hasLongQueues(r.seed) {
+	if r.playsLongQueues() {
 		reach = t.Stop / 2
 	}
 	for i := range d.between(1, 3) {
@@ -59,7 +59,7 @@ func (r *run) addBookings(t *trace.Trace, d dice) {
 			t.Lines = append(t.Lines, rival)
 		}
 	}
-	if hasLongQueues(r.seed) {
+	if r.playsLongQueues() {
 		t.Stop += reach + 12*86400
 	}
 	*t = *inOrder(t.Lines, t.Stop)

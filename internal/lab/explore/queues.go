@@ -18,6 +18,9 @@ const (
 
 func hasLongQueues(seed uint64) bool { return (seed-queueSeeds)%seedCycle < queueCount }
 
+// playsLongQueues is false if such a seed plays a restore or lost machines instead. Days of those would take hours.
+func (r *run) playsLongQueues() bool { return hasLongQueues(r.seed) && r.hardStop }
+
 func (r *run) playQueues(seed uint64, log io.Writer) (*record.Record, error) {
 	text := "name = \"queues\"\n"
 	for _, name := range []string{"ash", "beech", "cedar"}[:r.between(2, 3)] {

@@ -370,7 +370,7 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if reason := s.released[submit.ID]; reason != "" {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, reason), Reason: reason})
-			if summary := job.GetSummary(); jobspec.Held(summary.GetCause()) && strings.Contains(summary.Reason, "restore") {
+			if summary := job.GetSummary(); summary.GetCause() == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && strings.Contains(summary.Reason, "restore") {
 				played.Finals[final].State = record.Unknown // The release set it apart.
 			}
 			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
