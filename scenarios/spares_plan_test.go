@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -102,4 +103,13 @@ func TestATenantThatLosesAPreparedNodeKeepsItsRoom(t *testing.T) {
 	if older, younger := r.runs("older")[0], r.runs("younger")[0]; younger.Start < endOf(older) {
 		t.Errorf("the older ran from %.0f to %.0f, and the younger from %.0f", older.Start, endOf(older), younger.Start)
 	}
+}
+
+func TestKnownAPrologThatIsAddedLaterCanCostABookingItsStart(t *testing.T) {
+	s := withGPUs(t, 1, 1, "")
+	s.send(0, booking("booked", "bea", 100, 60, on("a", 2)))
+	s.send(1, job("before", "zed", 88, on("a", 2)))
+	s.send(20, prolog("a1,g1", 30, 30))
+	s.RunUntil(106)
+	knownbug.Expect(t, "a prolog that is added after a booking", errorIf(s.get("booked").Summary.State != running, "it missed its start"))
 }

@@ -1,10 +1,12 @@
 package child
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -43,4 +45,19 @@ func TestAReservationOutlivesEditsOfItsKindOfNode(t *testing.T) {
 		}
 		r.want(r.submit(spec("u", 1, 10, 10)), "running", 100*float64(i+1))
 	}
+}
+
+// That is so after a restore from a backup which is older than the reservation.
+func TestKnownAClusterThatHearsOfAReservationLateGivesItTheNewerNodes(t *testing.T) {
+	r := rigOf(t, siteOf("x", "x", "x", "x"))
+	r.edit("x", "x", "", "")
+	r.reserveNodes(2)
+	r.until(100)
+	part := r.partOf(1000, "u", 1, time.Minute)
+	part.Reservation, part.Pieces[0].Features = "v", []string{"x"}
+	var err error
+	if q := r.quote(part); !q.Turn {
+		err = errors.New("on an idle cluster, " + q.Reason)
+	}
+	knownbug.Expect(t, "T11-7", err)
 }
