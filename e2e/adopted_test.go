@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,7 +85,10 @@ func TestARestoredClusterAdoptsTheJobsThatBeganAgainAfterItsBackup(t *testing.T)
 	}
 	job := s.finish(restarted, tuttiv1.State_STATE_COMPLETED)
 	used := 2 * (job.Ended - job.Summary.Start)
-	if s.wantCharge(job, used-4, used+2); job.Attempt-job.FalseStarts != 1 || used < 6 {
+	// The time between its two scripts is free.
+	stopped := slices.IndexFunc(job.History, func(e *tuttiv1.Event) bool { return strings.HasPrefix(e.Text, "stopped its script") })
+	free := 2 * (job.History[stopped+1].At - job.History[stopped].At)
+	if s.wantCharge(job, used-free-4, used+2); job.Attempt-job.FalseStarts != 1 || used < 6 {
 		t.Errorf("it ended as %v", job)
 	}
 }
