@@ -181,3 +181,15 @@ func TestOutputOutlastsARestartOfTheAgentUnderAWaitingReader(t *testing.T) {
 		t.Errorf("it gave %d bytes, and %v", len(got), err)
 	}
 }
+
+func TestMinutesAddedWithADependencyAreAddedToEachTasksLimit(t *testing.T) {
+	got, _ := newSite(t).slurmShell()(`set -e; held() { sbatch --parsable --hold -p ash "$@" job.sh; }
+array=$(sbatch --parsable -p ash -a 0-1 -d afterok:$(held) -t 10 --wrap true)
+scontrol update JobId=${array}_1 TimeLimit=50
+scontrol update JobId=$array Dependency= TimeLimit=+1
+sbatch --quiet --wait -p ash -t 1 -d afterok:$array --wrap true
+sacct -nP -j $array -o Timelimit`)
+	if got != "00:11:00\n00:51:00\n" {
+		t.Errorf("the limits are %q", got)
+	}
+}

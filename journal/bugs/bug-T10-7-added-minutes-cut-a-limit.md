@@ -6,6 +6,8 @@
 
 **Cause.** With a dependency, the sum was worked out once, from the array's limit.
 
-**Fix.** It goes task by task, as it does without one.
+**Fix.** An array's limits are changed task by task, and then its dependency. If the scheduler refuses that, the new limits stay.
+
+**A wrong guess (T15-1).** The first fix sent the dependency task by task too, which schedulers refuse. Its test had a scripted site, which took that.
 
 **Test.** `TestMinutesAddedWithADependencyAreAddedToEachTasksLimit`.

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // updateJobs is scontrol update. A job's new Dependency and TimeLimit take effect together.
@@ -36,7 +37,6 @@ func (c *command) updateJobs(ctx context.Context, s *selection, words []string) 
 			return err
 		}
 	}
-	s.tasksApart = limit.sign != 0
 	return c.update(ctx, s, func(ids []uint64) error { return c.setAfter(ctx, ids, text, limit) })
 }
 
@@ -49,7 +49,9 @@ func (c *command) setAfter(ctx context.Context, ids []uint64, text string, chang
 	}
 	_, err = client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 		request := &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}}
-		if change.amount != 0 {
+		if array, err := c.addToTasks(ctx, id, change); err != nil {
+			return nil, updateError(id, err)
+		} else if change.amount != 0 && !array {
 			limit, err := change.limitFor(ctx, c.Client, id)
 			if err != nil {
 				return nil, updateError(id, err)
@@ -60,4 +62,32 @@ func (c *command) setAfter(ctx context.Context, ids []uint64, text string, chang
 		return job, updateError(id, err)
 	}, ids)
 	return err
+}
+
+// addToTasks makes a change with a sign to each queued task of an array, and reports whether the job is one. Its tasks
+// have limits of their own, but wait together. So the limits go first, and no task starts with its old one.
+func (c *command) addToTasks(ctx context.Context, id uint64, change limitChange) (array bool, _ error) {
+	if change.sign == 0 {
+		return false, nil
+	}
+	tasks, err := c.List(ctx, client.Filter{IDs: []uint64{id}, SkipEstimates: true})
+	byLimit := map[float64][]uint64{}
+	for _, task := range tasks {
+		if task.ArrayId != id || !jobspec.IsTask(task) {
+			continue
+		}
+		if array = true; task.State == tuttiv1.State_STATE_PENDING || task.State == tuttiv1.State_STATE_WAITING {
+			limit := task.Limit + change.sign*change.amount.Seconds()
+			byLimit[limit] = append(byLimit[limit], task.Id)
+		}
+	}
+	if array && err == nil {
+		_, err = change.limitFor(ctx, c.Client, id) // It refuses pieces whose limits differ.
+	}
+	for limit, ids := range byLimit {
+		if err == nil {
+			err = c.Change(ctx, patience, &tuttiv1.ChangeRequest{Ids: ids, Limit: &limit}).Err()
+		}
+	}
+	return array, err
 }

@@ -131,26 +131,6 @@ func TestScancelEndsPiecesAfterQueuedJobs(t *testing.T) {
 	}
 }
 
-func TestMinutesAddedWithADependencyAreAddedToEachTasksLimit(t *testing.T) {
-	r, limits := newRig(t, inArray(1001, queued(0, "basalt:1", 0), queued(0, "basalt:1", 0))...), map[uint64]float64{1001: 5, 2001: 5, 3001: 3600}
-	r.intercept(func(request proto.Message) proto.Message {
-		switch request := request.(type) {
-		case *tuttiv1.GetRequest:
-			return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Summary: &tuttiv1.Summary{Limit: limits[request.Id]}, Spec: &tuttiv1.JobSpec{}}}
-		case *tuttiv1.UpdateRequest:
-			limits[request.Id] = request.GetLimit()
-			return &tuttiv1.UpdateResponse{}
-		}
-		return nil
-	})
-	r.prints("scontrol update JobId=1001 Dependency= TimeLimit=+1")
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if limits[2001] != 65 || limits[3001] != 3660 {
-		t.Errorf("the limits are %v", limits)
-	}
-}
-
 func TestALongerLimitForARunningJobKeepsItsKey(t *testing.T) {
 	r, calls := newRig(t), 0
 	r.refuse = func(call apitest.Call) error {
