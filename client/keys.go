@@ -19,7 +19,7 @@ import (
 const (
 	// canvassPatience is the longest wait for a scheduler that is not thought to have the job.
 	canvassPatience = 2 * time.Second
-	// One that has let that pass gets only silentPatience, for as long as silentMemory.
+	// One that has let that pass gets one question at a time, and only silentPatience for as long as silentMemory.
 	silentPatience, silentMemory = 200 * time.Millisecond, 30 * time.Second
 )
 
@@ -44,8 +44,14 @@ func (s *scheduler) recall(ctx context.Context, request *tuttiv1.SubmitRequest) 
 
 func (s *scheduler) recallBriefly(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
 	patience := canvassPatience
-	if since := s.silent.Load(); since != nil && time.Since(*since) < silentMemory {
-		patience = silentPatience
+	if since := s.silent.Load(); since != nil {
+		if !s.probed.CompareAndSwap(false, true) {
+			return nil, &Error{Kind: ErrUnavailable, Code: connect.CodeUnavailable, Scheduler: s.name, Message: "it has just been silent"}
+		}
+		defer s.probed.Store(false)
+		if time.Since(*since) < silentMemory {
+			patience = silentPatience
+		}
 	}
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -48,6 +48,8 @@ type scheduler struct {
 	dropped atomic.Bool
 	// silent is when it let a question about a key go unanswered, unless it has answered one since.
 	silent atomic.Pointer[time.Time]
+	// probed is set while a silent one is being asked again.
+	probed atomic.Bool
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/lab/apitest"
+)
+
+func TestABatchDoesNotWaitForASilentSchedulerAtEachKey(t *testing.T) {
+	var mu sync.Mutex
+	waited := map[string]bool{}
+	c, err := client.Open(apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		switch request := call.Request.(type) {
+		case *tuttiv1.SubmitBatchRequest:
+			response := &tuttiv1.SubmitBatchResponse{}
+			for range request.Specs {
+				response.Results = append(response.Results, &tuttiv1.SubmitBatchResponse_Result{Job: &tuttiv1.Summary{Id: 1001}})
+			}
+			return response, nil
+		case *tuttiv1.SubmitRequest:
+			if call.Group == 2 {
+				mu.Lock()
+				defer mu.Unlock()
+				waited[request.Spec.Key] = true
+				return nil, connect.NewError(connect.CodeUnavailable, "no leader")
+			}
+		}
+		return nil, connect.NewError(connect.CodeNotFound, "none")
+	}).Credential)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	specs := make([]*tuttiv1.JobSpec, 640)
+	for i := range specs {
+		specs[i] = &tuttiv1.JobSpec{Key: fmt.Sprint(i), Limit: 60, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}
+	}
+	for _, result := range c.SubmitBatch(t.Context(), specs) {
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if len(waited) > len(specs)/2 {
+		t.Errorf("%d keys of %d waited for it", len(waited), len(specs))
+	}
+}
