@@ -8,4 +8,6 @@
 
 **Fix.** A step's launch carries the job's grace, and the supervisor counts that from the first SIGTERM.
 
-**Test.** `TestATaskHasOneGraceThoughItsJobIsStoppedInIt`.
+**What failed.** At first a launch with no grace had 5 s. A model tester saw that this would cut short the checkpoints of an older `srun`'s tasks.
+
+**Test.** `TestATaskHasOneGraceThoughItsJobIsStoppedInIt` and `TestATaskHasItsJobsGraceThoughItsCallerTellsOfNone`.

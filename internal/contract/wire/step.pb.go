@@ -940,7 +940,7 @@ func (x *Terminal) GetColumns() int32 {
 // of a list are each followed by a NUL.
 type Launch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grace is the job's, if it has asked for one.
+	// Grace is the job's, or the usual one if that is longer.
 	Grace int64            `protobuf:"varint,1100,opt,name=grace,proto3" json:"grace,omitempty"`
 	Tasks []*Launch_Member `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Args  []byte           `protobuf:"bytes,2,opt,name=args,proto3" json:"args,omitempty"`

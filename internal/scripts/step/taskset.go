@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 )
@@ -39,7 +40,7 @@ func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskS
 	launch := &wire.Launch{
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
 		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits, RelaysWishes: len(way) > 0,
-		Grace: r.Group.layout.GetOrder().GetTask().GetGrace(),
+		Grace: max(r.Group.layout.GetOrder().GetTask().GetGrace(), int64(core.KillGrace)),
 	}
 	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{})}
 }

@@ -105,3 +105,25 @@ func TestATaskThatStartsAsItsJobIsStoppedGetsSIGTERM(t *testing.T) {
 		t.Errorf("the task ended with %v, %v", news, err)
 	}
 }
+
+func TestATaskHasItsJobsGraceThoughItsCallerTellsOfNone(t *testing.T) {
+	r := newRig(t, "")
+	r.order.Task.Grace = new(int64(patience))
+	conn, err := step.Dial(t.Context(), r.standBy(), patience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	const task = `trap 'trap "" TERM; sleep 7; echo > saved; exit' TERM; echo $$ > pids; while :; do sleep 0.02; done`
+	link := step.NewLink(conn, conn)
+	link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: 1}})
+	link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
+		Args: step.JoinWords([]string{"/bin/sh", "-c", task}), Dir: []byte(r.work), Tasks: []*wire.Launch_Member{{}},
+	}}})
+	pid := r.pids(1)[0]
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	r.eventually("the task has ended", func() bool { return !alive(pid) })
+	if r.file("saved") == "" {
+		t.Error("it was killed before it had saved")
+	}
+}

@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/signal"
@@ -33,8 +34,10 @@ type supervisor struct {
 	wireUp   wireUp
 	// terminal is nil unless the task has one.
 	terminal *os.File
-	// grace is the job's. No task has more than that from its SIGTERM, and a terminal must be hung up within it.
+	// grace is the job's, within which a terminal must be hung up.
 	grace time.Duration
+	// mostGrace is all that a task has from its SIGTERM. If the caller does not say, that is left to the watchdog.
+	mostGrace time.Duration
 }
 
 type exit struct {
@@ -53,7 +56,9 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
 	}
 	complete(first.GetLaunch())
-	s.grace = max(s.grace, time.Duration(first.GetLaunch().Grace))
+	told := time.Duration(first.GetLaunch().Grace)
+	s.grace = max(s.grace, told)
+	s.mostGrace = max(s.grace, cmp.Or(told, core.LongestGrace))
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
 	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
@@ -145,7 +150,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 			stop(false)
 		case <-kill:
 			if !spared && step.InGrace() {
-				spared, kill = true, time.After(jobspec.ExtraGrace(s.grace))
+				spared, kill = true, time.After(jobspec.ExtraGrace(s.mostGrace))
 				continue
 			}
 			s.tree.kill()
