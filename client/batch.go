@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -66,7 +67,8 @@ func (c *Client) submitQueues(ctx context.Context, queues map[*scheduler][]entry
 		all.Go(func() {
 			for len(queue) > 0 {
 				n := chunkLength(queue)
-				for open := queue[:n]; len(open) > 0; {
+				for open, began, turns := queue[:n], time.Now(), 0; len(open) > 0; turns++ {
+					giveWay(ctx, began, turns)
 					if open = c.unfound(ctx, open, s); len(open) > 0 {
 						open = s.submitChunk(ctx, open)
 					}

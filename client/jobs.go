@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	mathrand "math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,9 +38,7 @@ func (c *Client) submit(ctx context.Context, spec *tuttiv1.JobSpec, origin uint6
 	spec = keyedSpec(spec)
 	bound := c.route(ctx)(spec)
 	for began, turns := time.Now(), 0; ; turns++ {
-		if turns > 1 { // Two tries are turning each other back.
-			sleep(ctx, mathrand.N(min(time.Since(began), 2*canvassPatience)))
-		}
+		giveWay(ctx, began, turns)
 		if turns > 0 || !sought {
 			if job, err := c.seek(ctx, spec, origin, bound); job != nil || err != nil {
 				return job, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -78,4 +79,11 @@ func (c *Client) seek(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64,
 		failure.Code = connect.CodeInvalidArgument // That is how a submission is refused for it.
 	}
 	return found.GetJob(), withKey(err, spec.Key)
+}
+
+// giveWay pauses a try that has been turned back more than once, for longer each time, so that its rival can finish.
+func giveWay(ctx context.Context, began time.Time, turns int) {
+	if turns > 1 {
+		sleep(ctx, rand.N(1+time.Since(began)))
+	}
 }

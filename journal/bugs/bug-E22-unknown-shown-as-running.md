@@ -6,7 +6,7 @@
 
 **Cause.** Slurm has no word for that.
 
-**Fix.** A listing that has the reason says `UNKNOWN`, as plain `squeue` does. One that has the state without it fails, as in an outage.
+**Fix.** A listing that has the reason says `UNKNOWN`, as plain `squeue` does. A format that names the state without it fails, as in an outage. Plain `sacct` failed too at first, which a model tester found too costly (T15-4), and now prints.
 
 **Cost.** A tool that polls for states learns none while one of its jobs is unknown. One that reads the reason too must bear a word that is not Slurm's.
 

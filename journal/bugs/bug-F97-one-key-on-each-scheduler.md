@@ -19,7 +19,7 @@ It costs a call to each scheduler and a small row on each, and up to 2 s while o
 **What it broke.** Scripts that probe each cluster with a simulated job, all under one key, were refused from the second cluster on. The manual had allowed that, and a refusal gains such a user nothing, so a job with `--runtime` is looked for as before.
 
 **The Go client, and two tries at once.** The look has moved into the client, for `Submit` and `SubmitBatch`. Two tries at once already turned each other back, but each then only stated the new count. Now it looks again first, so at most one passes.
-A client waits only 0.2 s for a scheduler that has just been silent.
+Two batches went on turning each other back (T15-6), so they now pause at random, as single tries do. A client waits only 0.2 s for a scheduler that has just been silent.
 
 **Still open.** A bare call of the API reaches one scheduler, and no scheduler asks the others. Two tries can also both pass if each runs while all that the other reached is silent. A majority of schedulers would close that, and was not tried.
 

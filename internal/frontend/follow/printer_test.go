@@ -35,3 +35,10 @@ func TestAFileThatTheNextJobHasEmptiedIsReadOnceFromItsStart(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesAreNotComparedOnceTwoNodesHaveBeenSilent(t *testing.T) {
+	s := &source{location: location{path: "log"}, host: "n3"}
+	if s.compare(t.Context(), nil, map[string]bool{"n1": true, "n2": true}); s.compared {
+		t.Error("it asked a third")
+	}
+}

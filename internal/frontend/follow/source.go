@@ -21,7 +21,9 @@ const (
 	// comparePatience is how long a node may take to say whether a file here is its own.
 	comparePatience = 2 * time.Second
 	// clockSlack allows for a file server's clock.
-	clockSlack = core.StartWindow
+	clockSlack = 5 * time.Minute
+	// mostMute is how many silent nodes end the comparing of files.
+	mostMute = 2
 )
 
 // A location is a path at a partner, or at this site if that is empty.
@@ -71,7 +73,7 @@ func (s *source) isHere() bool {
 // compare asks the node whether the file here is the one that it wrote. If it cannot say, the file's date must do.
 // Mute has the nodes that have not answered, which are asked no more.
 func (s *source) compare(ctx context.Context, c *client.Client, mute map[string]bool) {
-	if s.compared || s.host == "" || mute[s.host] || s.path == os.DevNull || !s.isHere() {
+	if s.compared || s.host == "" || mute[s.host] || len(mute) >= mostMute || s.path == os.DevNull || !s.isHere() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, comparePatience)
@@ -86,7 +88,9 @@ func (s *source) compare(ctx context.Context, c *client.Client, mute map[string]
 	if s.compared = !behind; !behind {
 		s.close()
 	}
-	mute[s.host] = ctx.Err() != nil
+	if ctx.Err() != nil {
+		mute[s.host] = true
+	}
 }
 
 // differs compares the ends of the file here with the node's. A shared one may grow meanwhile.

@@ -80,7 +80,8 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.refuseToGuess(rows, l.traits()); err != nil {
+		// A tool names its fields. The usual ones are for people, who can read UNKNOWN.
+		if err := s.refuseToGuess(rows, l.traits()); err != nil && len(style.format) > 0 {
 			return err
 		}
 		if !*unfolded {

@@ -32,6 +32,9 @@ func TestAListingFailsRatherThanGuessAState(t *testing.T) {
 	for _, line := range []string{"squeue -h -j 1001,2001 -o %T", "sacct -nP -j 1001 -o State", "squeue -h -t PD -o %i"} {
 		r.fails(line, 1, "is unavailable")
 	}
+	if got, _, code := r.run("sacct -j 1001"); code != 0 || !strings.Contains(got, "UNKNOWN") {
+		t.Errorf("plain sacct printed %q, and exited with %d", got, code)
+	}
 	r.prints("squeue -h -j 1001 -o %t~%r", "UN NodeNotResponding")
 	r.prints("sacct -nP -j 1001 -o State,Reason", "UNKNOWN|NodeNotResponding")
 	r.prints("squeue -h -o %i", "2001", "1001", "7000")
