@@ -36,7 +36,7 @@ I had expected the first two to be real: a piece that outlived its partner by 44
 | 61159235321332307 | A cancel was granted while a completion was cut off | The audit allowed that, and the judge of restores did not |
 | 70437463986720 | A job timed out in waiting for its needs | A second feature had raised its limit past its runtime, but not past its waits |
 
-Seed 31877178551960219 no longer fails, and was not traced. Seeds 18025462413393985, 4573968372000503 and 45047197549846455 were passed on as real.
+Seed 31877178551960219 no longer fails, and was not traced. Seeds 18025462413393985, 4573968372000503 and 45047197549846455 were real, and are fixed. The first is now held for a person, which the judge allows only if the lease ran out within 0.25 s of the work's end.
 
 ## What went wrong
 

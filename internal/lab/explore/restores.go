@@ -209,6 +209,21 @@ func (s *setback) doubtedAsGuest(played *record.Record, submit record.Submit, jo
 	return slices.Contains(submit.Hosts, played.Site.Clusters[0].Facility) && strings.HasPrefix(job.Reason, "it may have completed") && submit.Replied >= s.taken
 }
 
+// doubtedForAService reports whether a workflow is held, and a service of its lost its lease too near the end of its work to tell which came first.
+func doubtedForAService(played *record.Record, submit record.Submit, job *tuttiv1.Summary) bool {
+	worked, lost := math.Inf(-1), math.Inf(1)
+	for _, run := range played.Runs {
+		switch {
+		case run.ID != submit.ID:
+		case !submit.Pieces[*run.Piece].Service:
+			worked = max(worked, *run.End)
+		case run.Outcome == record.KilledAlone:
+			lost = min(lost, *run.End)
+		}
+	}
+	return strings.HasPrefix(job.Reason, "it may have completed") && math.Abs(lost-worked) <= jobspec.Simultaneous.Seconds()
+}
+
 // judge says what is wrong with a job's fate, if anything.
 func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) string {
 	job := jobs[submit.ID]
@@ -248,7 +263,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
 	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED &&
-		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort) && !s.doubtedAsGuest(played, submit, summary):
+		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort) && !s.doubtedAsGuest(played, submit, summary) && !doubtedForAService(played, submit, summary):
 		return "completed, as its clusters knew"
 	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < least-1 || summary.NodeSeconds > most+1):
 		return fmt.Sprintf("used from %.1f to %.1f node-seconds", least, most)
