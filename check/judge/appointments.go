@@ -30,7 +30,7 @@ func (t *trial) judgeAppointments(j *job) {
 			continue
 		}
 		if j.Book {
-			retries := promise.At >= j.Begin && promise.T <= j.Begin+j.Limit
+			retries := promise.At >= j.Begin && promise.T <= j.Begin+j.Limit && t.excused(j, record.Event{At: j.Begin - linkLease, T: j.Begin}, j.Begin)
 			t.check(booked, sameT(promise.T, j.Begin) || retries, "%v was booked for %.3f, and promised %.3f", j, j.Begin, promise.T)
 		}
 		// The promise stands until the next event, unless it is missed first.
