@@ -1,0 +1,230 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/slurmsim"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/bridge"
+)
+
+// passed returns an error if the lower job runs and the higher does not.
+func (s *stage) passed(higher, lower string) error {
+	state := s.get(higher).Summary.State
+	return errorIf(state != running && s.get(lower).Summary.State == running, "%q runs, while %q ranks higher and is %v", lower, higher, state)
+}
+
+func TestKnownAJobThatAnOutageDelaysWaitsForALowerWorkflow(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("first", "zed", 20, on("a", 4)))
+	s.send(1, job("next", "ann", 200, on("a", 4)))
+	s.send(2, job("w", "bob", 10*hour, on("a", 4), on("b", 4)))
+	s.At(19, func() { s.silence(trace.Isolate, "a1", 25) })
+	s.RunUntil(60)
+	late := s.get("next").Summary.Start - s.get("w").Summary.Start
+	knownbug.Expect(t, "E70", errorIf(late > 0, "it is to start %.0f s after the lower workflow", late))
+}
+
+// The lower job ends before the fence would have.
+func TestKnownAJobWhoseMachineIsDeclaredDeadWaitsForBackfill(t *testing.T) {
+	s := machines(t)
+	s.send(0, ranked(5, job("j", "ann", hour, on("a", 3))))
+	s.send(1, job("low", "cy", 5*minute, on("a", 2)))
+	s.RunUntil(10)
+	node := s.nodeOf("j", 0)
+	s.silence(trace.Die, node, 0)
+	s.RunUntil(3 * minute)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+	s.RunUntil(4 * minute)
+	knownbug.Expect(t, "E77", s.passed("j", "low"))
+}
+
+// On a the order is Bob, Cy, Ann, and on b it is Ann, Dee, Bob. Dee's job puts more work ahead of Bob's workflow, so that goes second.
+func TestKnownAJobPassesTheSecondWorkflowOfACircle(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("ann-a", "ann", 20, on("a", 4)))
+	s.send(0, job("bob-b", "bob", 20, on("b", 4)))
+	s.send(22, job("cy-a", "cy", 10, on("a", 4)))
+	s.send(22, job("dee-b", "dee", 10, on("b", 4)))
+	s.send(35, job("busy", "zed", 1000, on("b", 4)))
+	s.send(36, ranked(9, job("next", "zed", 1000, on("b", 4))))
+	s.send(37, job("other", "ann", 3000, on("a", 3), on("b", 2)))
+	s.send(38, job("between", "dee", day, on("b", 1)))
+	s.send(39, job("w", "bob", 3000, on("a", 4), on("b", 1)))
+	s.send(45, job("low", "cy", 4000, on("a", 1)))
+	s.RunUntil(50)
+	knownbug.Expect(t, "E78", s.passed("w", "low"))
+}
+
+func TestKnownAnUrgentWorkflowWaitsForAPreemptibleOnesPromise(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	s.send(0, from(minute, preemptible("filler", 10, on("a", 8), on("b", 8))))
+	s.wantAt(4, "filler", tuttiv1.State_STATE_PROMISED)
+	s.send(5, hurried("urgent", on("a", 8), on("b", 8)))
+	wait := s.finish(5 * minute).runs("urgent")[0].Start - 5
+	knownbug.Expect(t, "E79", errorIf(wait > 15, "it came to idle clusters, and waited %.0f s", wait))
+}
+
+// The drain moves nine holds, which is one more than a pass chooses again for. All would fit on the nodes that the jobs cannot use.
+func TestKnownTheNinthHoldThatADrainMovesTakesAWaitingJobsNode(t *testing.T) {
+	t.Parallel()
+	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 400\n[[cluster]]\nname = 'a'\n"
+	for _, kind := range []string{"'x[1-9]'\nfeatures = ['plain', 'x']", "'y[1-9]'\nfeatures = ['plain', 'y']", "'g[1-9]'\ngpus = 1"} {
+		text += "[[cluster.nodes]]\ncpus = 1\nmemory = '1G'\nnames = " + kind + "\n"
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	s.send(2, job("busy", "zed", 20*hour, trace.Piece{Cluster: "a", Nodes: 18, Features: []string{"plain"}}))
+	for i := range 9 {
+		s.send(3, booking(fmt.Sprint("any", i), "bea", 600, 10*hour, on("a", 1)))
+		s.send(5+float64(i)/10, from(700, job(fmt.Sprint("picky", i), "ann", hour, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"x"}})))
+	}
+	s.send(10, &trace.Line{Cancel: "busy"})
+	s.send(20, draining("g[1-9]"))
+	s.RunUntil(710)
+	late := s.get("picky8").Summary.Start - s.Zero().Seconds() - 700
+	knownbug.Expect(t, "E81", errorIf(late > 10, "the last job is to start %.0f s late", late))
+}
+
+// The first prolog to end shortens the lead, so that one of the two jobs fits before the wide one. The crowd puts them in different batches.
+func TestKnownAJobPassesAHigherTwinWhileANewLeadSpreads(t *testing.T) {
+	s := withPrologs(t, 4, 5, false)
+	s.send(1, job("lesson", "tom", day, on("a", 1)))
+	s.send(1.5, from(1200, ranked(9, job("wide", "zed", hour, on("a", 3)))))
+	s.send(2, job("low", "ann", 1000, on("a", 3)))
+	for i := range 3000 {
+		s.send(3, job(fmt.Sprint("crowd", i), "cy", hour, on("a", 4)))
+	}
+	s.send(4, ranked(5, job("high", "ann", 1000, on("a", 3))))
+	s.RunUntil(20)
+	knownbug.Expect(t, "E82", s.passed("high", "low"))
+}
+
+// The piece on b completes a second after a machine of the other has died.
+func TestKnownAJobTakesTheNodesOfAWorkflowThatIsAboutToBeRequeued(t *testing.T) {
+	s := machines(t)
+	s.send(0, ranked(5, job("w", "ann", 20, on("a", 1), on("b", 4))))
+	s.send(3, job("low", "cy", day, on("b", 1)))
+	end := s.wantAt(10, "w", running).Start - s.Zero().Seconds() + 20
+	node := s.get("w").Summary.Nodes[0]
+	s.At(end-1, func() { s.silence(trace.Die, node, 0) })
+	s.RunUntil(40)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+	s.RunUntil(58)
+	knownbug.Expect(t, "E83", s.passed("w", "low"))
+}
+
+// The cluster keeps one node idle for the piece, which loses four.
+func TestKnownNodesThatFailTogetherAreNotReplacedInTime(t *testing.T) {
+	s := newStage(t, 64, sim.Options{})
+	s.send(0, job("w", "wendy", 5*hour, outliving(trace.Replace, "a", 32)))
+	for i := range 32 {
+		s.send(minute, job(fmt.Sprint("small", i), "sam", 2*hour, on("a", 1)))
+	}
+	for _, node := range expandList(t, s.wantAt(100, "w", running).Nodes[0])[1:5] {
+		s.Inject(nodeDown(node, day))
+	}
+	s.RunUntil(100 + 21*minute)
+	state := s.get("w").Summary.State
+	knownbug.Expect(t, "E84", errorIf(state != running, "the wait has cost it its attempt, and it is %v", state))
+}
+
+// Slots take the second minute of every five, and both bookings lie in the fourth.
+func TestKnownAFarBookingBetweenSlotsIsRefused(t *testing.T) {
+	s := withGPUs(t, 4, 4, "")
+	often := reservation("night", minute, minute, on("a", 1))
+	often.Every = 5 * minute
+	s.send(0, often)
+	s.RunUntil(5)
+	book := func(start float64) error {
+		spec := booking(fmt.Sprint("at", start), "bo", start+3*minute, 30, on("a", 8)).Spec(s.Zero())
+		_, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec})
+		return err
+	}
+	if err := book(hour); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "E87", book(48*hour))
+}
+
+// The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
+func TestKnownAWorkflowPassesOneWhoseJointStartIsBeyondItsListedGaps(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("busy", "zed", 500, on("b", 8)))
+	s.send(1, ranked(9, job("ahead", "zed", 500, on("b", 8))))
+	for i := range 80 {
+		s.send(2, from(1000+100*float64(i), ranked(9, job(fmt.Sprint("post", i), "zed", 10, on(groups[1+i%2], 1)))))
+	}
+	s.send(5, job("first", "ann", 2*minute, on("a", 8), on("b", 8)))
+	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
+	s.RunUntil(9000)
+	knownbug.Expect(t, "E116", s.passed("first", "later"))
+}
+
+// The crowd waits for the nodes with GPUs, so only the hold keeps the higher job off the others.
+func TestKnownAHoldDoesNotYieldToAHigherJobDeepInTheQueue(t *testing.T) {
+	s := withGPUs(t, 4, 4, "")
+	s.send(0, job("busy", "zed", day, onGPUs(4)))
+	s.send(1, from(200, job("w", "bob", 10*hour, on("a", 4), on("b", 4))))
+	s.wantAt(4, "w", tuttiv1.State_STATE_PROMISED)
+	for i := range 520 {
+		s.send(5, ranked(9, job(fmt.Sprint("crowd", i), "zed", hour, onGPUs(4))))
+	}
+	s.send(10, ranked(5, job("high", "ann", hour, on("a", 4))))
+	s.RunUntil(210)
+	knownbug.Expect(t, "E117", s.passed("high", "w"))
+}
+
+// stageClock is a stage's time as a slurmsim.Clock.
+type stageClock struct{ s *stage }
+
+func (c stageClock) Now() core.Time { return c.s.Zero() + core.TimeOf(c.s.Now()) }
+
+// After allows for the simulator's rounding to microseconds.
+func (c stageClock) After(d time.Duration, event func()) {
+	c.s.At(c.s.Now()+(d+2*time.Microsecond).Seconds(), event)
+}
+
+// besideSlurm has clusters a and b of four nodes each. The first keeps its Slurm.
+func besideSlurm(t *testing.T) *stage {
+	t.Parallel()
+	const group = 1
+	config, err := site.Parse("stage.toml", []byte("name = 'stage'\n[[cluster]]\nname = 'a'\n[cluster.slurm]\nconf = '/slurm.conf'\n"+
+		"[[cluster]]\nname = 'b'\n[[cluster.nodes]]\nnames = 'b[1-4]'\ncpus = 1\nmemory = '1G'\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// It does not answer until the stage exists to give it a clock.
+	slurm := &struct{ *slurmsim.Cluster }{&slurmsim.Cluster{CutOff: true}}
+	s := stageOf(t, config, sim.Options{Full: true, Slurms: map[int]bridge.Slurm{group: slurm}})
+	pilots := &slurmsim.Pilots{
+		Clock: stageClock{s}, Random: rand.New(rand.NewPCG(1, 1)), Replicas: len(config.Replicas(group)), Witness: func(*wire.Witness) {},
+		Call: func(replica int, call *wire.PilotCall, done func(proto.Message, error)) {
+			s.CallReplica(core.Addr{Peer: core.Peer{Group: group}, Replica: replica}, "", call, done)
+		},
+	}
+	slurm.Cluster = slurmsim.New(slurmsim.Config{Name: "a", Nodes: 4, Clock: pilots.Clock, Pilot: pilots.Program, GuardsGiveUp: pilots.GuardsGiveUp})
+	return s
+}
+
+func TestKnownAPriorityDoesNothingOnSlurm(t *testing.T) {
+	s := besideSlurm(t)
+	s.send(10, from(200, job("low", "cy", hour, on("a", 4), on("b", 1))))
+	s.send(30, from(200, ranked(5, job("high", "ann", hour, on("a", 4), on("b", 1)))))
+	s.RunUntil(230)
+	knownbug.Expect(t, "E68", s.passed("high", "low"))
+}
