@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 )
@@ -46,4 +47,16 @@ func TestASilentPilotIsLeftItsGrace(t *testing.T) {
 	f.wantDone("")
 	f.pass(10)
 	f.wantEnd(wire.Outcome_OUTCOME_REQUEUED, "its grace")
+}
+
+func TestABridgeThatCannotReachSlurmDoesNotCallOffAGuard(t *testing.T) {
+	f := atGate(t)
+	for _, away := range []bool{false, true, false} {
+		f.slurm.away = away
+		f.pass(7)
+		answer := coretest.Call(f.Bridge, "", &wire.PilotCall{})
+		if f.pass(1); (answer.Response == nil) != away {
+			t.Errorf("with Slurm away %v, the guard got %v", away, answer)
+		}
+	}
 }

@@ -16,6 +16,10 @@ import (
 func (b *Bridge) Serve(call *core.Call) {
 	switch request := call.Request.(type) {
 	case *wire.PilotCall:
+		if request.Token == "" && !b.reachesSlurm() { // A guard asks whether the bridge could end its job.
+			b.env.Reply(call, nil, connect.NewError(connect.CodeUnavailable, "Slurm is out of reach"))
+			return
+		}
 		b.book.servePilot(call, request)
 	case *tuttiv1.StatusRequest:
 		b.env.Reply(call, b.status(), nil)
@@ -79,4 +83,9 @@ func (b *Bridge) status() *tuttiv1.StatusResponse {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}
 	return status
+}
+
+// reachesSlurm counts the pulse, which goes on through a long visit.
+func (b *Bridge) reachesSlurm() bool {
+	return b.fresh() || b.clerk.pulseFailure == nil && b.env.Now() < b.clerk.pulsed.Add(pulsePeriod+staleAfter)
 }

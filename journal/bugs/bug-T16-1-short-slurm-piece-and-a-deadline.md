@@ -1,0 +1,11 @@
+# T16-1: a guessed lead still fails a deadline if the Slurm piece is the shorter
+
+**Found by.** A model tester who read that fix.
+
+**How it showed.** On idle nodes, a workflow of 5 minutes on Slurm and 10 elsewhere, with a deadline 12 minutes off, was planned past its last start.
+
+**Cause.** The fix for F157 works out the last start from the part's own limit.
+
+**Fix.** None yet. The bridge needs the workflow's last start, which no message carries.
+
+**Test.** None yet.
