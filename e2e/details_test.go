@@ -19,6 +19,9 @@ func detailsOf(job *tuttiv1.Job) *tuttiv1.Details {
 		Id: job.Summary.Id, Begin: spec.Begin, Array: spec.Array, After: spec.After, NoRequeue: spec.NoRequeue,
 		Attempt: job.Attempt, FalseStarts: job.FalseStarts,
 	}
+	if job.Summary.ArrayId != d.Id {
+		d.ArrayId = job.Summary.ArrayId
+	}
 	for i, piece := range spec.Pieces {
 		if script := piece.Script; script != nil {
 			d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: script.Dir, Output: script.Output, Error: script.Error, Input: script.Input, Patterns: script.Patterns})

@@ -98,7 +98,7 @@ func TestRetryAfterALostReplyMakesOneJob(t *testing.T) {
 	s := newSite(t)
 	for group, scripts := range [][]string{{"echo ran >> workflow", "true"}, {"echo ran >> ordinary"}} {
 		spec := s.spec(1, time.Minute, scripts...)
-		spec.Key = "once"
+		spec.Key = s.Config.GroupName(group)
 		s.client.Clusters(s.ctx)
 		// A paused leader reads the request only after its client has given up.
 		resume := must(s.Pause(must(s.Leader(s.ctx, group))(t)))(t)
