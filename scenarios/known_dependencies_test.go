@@ -1,0 +1,103 @@
+package scenarios
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/apitest"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// handOver returns a Go client, through which alone the stage may be used from then on. before sees each request on its way.
+func (s *stage) handOver(before func(proto.Message)) *client.Client {
+	var mu sync.Mutex
+	c, err := client.Open(apitest.StartVerbatim(s.t, func(call apitest.Call) (proto.Message, error) {
+		before(call.Request)
+		mu.Lock()
+		defer mu.Unlock()
+		return sim.Ask[proto.Message](s.Sim, call.Group, call.Request)
+	}).Credential)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(c.Close)
+	return c
+}
+
+func TestKnownASingletonIsRefusedAfterAThousandNamesakes(t *testing.T) {
+	s := stageWith(t, []string{"basalt", "corvid"}, 4, sim.Options{})
+	sweep := func(after ...*tuttiv1.Dependency) *tuttiv1.JobSpec {
+		return &tuttiv1.JobSpec{Name: "sweep", User: "ann", Limit: 60, Held: true, After: after, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}
+	}
+	for range 1000 {
+		s.submitTo(clusterA, sweep())
+	}
+	_, err := s.handOver(func(proto.Message) {}).Submit(t.Context(), sweep(&tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON}))
+	if err != nil && !strings.Contains(err.Error(), "1001") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "F137", err)
+}
+
+func TestKnownADependencyCannotNameATaskOfAnExpiredArray(t *testing.T) {
+	s := keeping(t, gated(job("array", "ann", 1, on("b", 1)), trace.Gates{Tasks: 2}))
+	s.wantExpired(35, true, "array")
+	task := fmt.Sprint(s.Number("array"), "_1")
+	_, err := s.handOver(func(proto.Message) {}).Resolve(t.Context(), task)
+	if err != nil && !strings.Contains(err.Error(), "has expired") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "F139", err)
+}
+
+func TestKnownTwoChangesAtOnceCloseACircle(t *testing.T) {
+	s := newStage(t, 4, sim.Options{}, held(job("x", "ann", 1, on("a", 1))), held(job("y", "ann", 1, on("b", 1))))
+	s.RunUntil(1)
+	x, y := s.Number("x"), s.Number("y")
+	var c *client.Client
+	follow := func(id, other uint64) error {
+		after := []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: other}}
+		_, err := c.Update(t.Context(), &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}})
+		return err
+	}
+	// The second change is made while the first is on its way.
+	second := sync.OnceValue(func() error { return follow(y, x) })
+	c = s.handOver(func(request proto.Message) {
+		if update, ok := request.(*tuttiv1.UpdateRequest); ok && update.Id == x {
+			_ = second() // Its result is read below.
+		}
+	})
+	var wrong error
+	if follow(x, y) == nil && second() == nil {
+		wrong = fmt.Errorf("jobs %d and %d were made to wait for each other", x, y)
+	}
+	knownbug.Expect(t, "E42", wrong)
+}
+
+func TestKnownAJobStartsThoughItIsNamedInTheCancelThatFreesItsNodes(t *testing.T) {
+	s := entangled(t)
+	s.changeAll(&tuttiv1.ChangeRequest{Cancel: true}, func(group int, request *tuttiv1.ChangeRequest) error {
+		if group == core.ParentGroup && request.Step == 0 {
+			return errSilent
+		}
+		return nil
+	}, "first", "flow")
+	s.RunUntil(15 * minute)
+	if first := s.get("first").Summary; first.State != tuttiv1.State_STATE_CANCELLED {
+		t.Fatalf("the first job is %v", first)
+	}
+	var wrong error
+	if flow := s.get("flow").Summary; flow.State == completed {
+		wrong = fmt.Errorf("the cancel ended one job, and job %d ran", flow.Id)
+	}
+	knownbug.Expect(t, "E43", wrong)
+}
