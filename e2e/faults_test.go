@@ -103,7 +103,7 @@ func TestRetryAfterALostReplyMakesOneJob(t *testing.T) {
 		// A paused leader reads the request only after its client has given up.
 		resume := must(s.Pause(must(s.Leader(s.ctx, group))(t)))(t)
 		brief, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
-		_, err := s.client.Submit(brief, spec)
+		_, err := s.client.SubmitFrom(brief, spec, 0) // That spends none of its time in looking for the key.
 		cancel()
 		if !errors.Is(err, client.ErrUnknown) {
 			t.Fatalf("error = %v", err)
