@@ -144,7 +144,9 @@ func TestNoCircleIsSeenThroughWhatATaskNoLongerWaitsFor(t *testing.T) {
 		first=$($submit -a 1-10000) && second=$($submit -a 2-10000 --after aftercorr:$first) &&
 		tutti after --to $second $($submit); echo large $?
 		tutti after --to none ${second}_2 && tutti after --to ${second}_2 ${first}_2; echo cleared $?
-		tutti cancel ${second}_3 && tutti after --to afterany:$second ${first}_3; echo cancelled $?`, "large 0", "cleared 0", "cancelled 0")
+		tutti cancel ${second}_3 && tutti after --to afterany:$second ${first}_3; echo cancelled $?
+		job=$($submit) && array=$($submit -a 1-2 --after $job) && tutti cancel ${array}_1 &&
+		tutti after --to afterany:${array}_1 $job; echo ended $?`, "large 0", "cleared 0", "cancelled 0", "ended 0")
 }
 
 func TestNewDependenciesReplaceAllOfAnArrays(t *testing.T) {

@@ -19,7 +19,7 @@ func detailsOf(job *tuttiv1.Job) *tuttiv1.Details {
 		Id: job.Summary.Id, Begin: spec.Begin, Array: spec.Array, After: spec.After, NoRequeue: spec.NoRequeue,
 		Attempt: job.Attempt, FalseStarts: job.FalseStarts,
 	}
-	if job.Summary.ArrayId != d.Id {
+	if job.Summary.ArrayId != d.Id && !jobspec.Finished(job.Summary.State) {
 		d.ArrayId = job.Summary.ArrayId
 	}
 	for i, piece := range spec.Pieces {

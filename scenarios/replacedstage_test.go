@@ -38,6 +38,8 @@ func TestAJobWhoseReplacementsCannotStageInFailsAndSaysWhy(t *testing.T) {
 	if job := s.get("staged"); !strings.Contains(fmt.Sprint(job.History), "got no replacement") {
 		t.Errorf("it does not say why it waits: %v", job)
 	}
-	s.RunUntil(200)
+	s.RunUntil(19 * minute)
+	s.wantFate("staged", tuttiv1.State_STATE_RUNNING, "replacement")
+	s.RunUntil(23 * minute)
 	s.wantFate("staged", tuttiv1.State_STATE_FAILED, "the node is sick")
 }

@@ -3447,7 +3447,7 @@ type Details struct {
 	FalseStarts uint32        `protobuf:"varint,9,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Unmet has what it still waits for. A task also waits for its array's.
 	Unmet []*Dependency `protobuf:"bytes,10,rep,name=unmet,proto3" json:"unmet,omitempty"`
-	// ArrayId is set for a task.
+	// ArrayId is set for a task that has not finished.
 	ArrayId       uint64 `protobuf:"varint,11,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,6 +6,6 @@
 
 **Cause.** Only a berth's stage-in was charged or judged, and a recruit has no berth.
 
-**Fix.** It is charged from the agent's first word of it. Each failure is in the history, and counts among the losses that the run may outlive. Past those it is requeued, and its next stage-in is judged as usual. To fail it at once would have ended a running job for one bad node.
+**Fix.** It is charged from the agent's first word of it. Each failure is in the history, and counts among the losses that the run may outlive. Past those it is requeued, and its next stage-in is judged as usual. To fail it at once would have ended a running job for one bad node. Counting them was wrong too, and is undone: see T18-1.
 
 **Test.** `TestAReplacementsStageInIsCharged` and `TestAJobWhoseReplacementsCannotStageInFailsAndSaysWhy`.

@@ -843,6 +843,8 @@ type FleetShare struct {
 	// Recruit is set if it joins a run that has started.
 	Recruit *FleetRecruit `protobuf:"bytes,220,opt,name=recruit,proto3" json:"recruit,omitempty"`
 	Leave   FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
+	// StagedOver is set on a lost share with the script, once a replacement may have staged in.
+	StagedOver bool `protobuf:"varint,223,opt,name=staged_over,json=stagedOver,proto3" json:"staged_over,omitempty"`
 	// Frozen is how long it is known to have been frozen, if its run outlives nodes.
 	Frozen        int64 `protobuf:"varint,222,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1052,6 +1054,13 @@ func (x *FleetShare) GetLeave() FleetLeave {
 		return x.Leave
 	}
 	return FleetLeave_FLEET_LEAVE_UNSPECIFIED
+}
+
+func (x *FleetShare) GetStagedOver() bool {
+	if x != nil {
+		return x.StagedOver
+	}
+	return false
 }
 
 func (x *FleetShare) GetFrozen() int64 {
@@ -1727,7 +1736,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x86\x06\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa8\x06\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1754,7 +1763,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12(\n" +
 	"\x06folder\x18o \x01(\v2\x10.tutti.v1.ScriptR\x06folder\x123\n" +
 	"\arecruit\x18\xdc\x01 \x01(\v2\x18.tutti.rows.FleetRecruitR\arecruit\x12-\n" +
-	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\x12\x17\n" +
+	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\x12 \n" +
+	"\vstaged_over\x18\xdf\x01 \x01(\bR\n" +
+	"stagedOver\x12\x17\n" +
 	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\"\xb0\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +

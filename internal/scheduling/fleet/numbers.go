@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/internal/contract/wire"
@@ -46,7 +47,7 @@ func (f *Fleet) adoptNumbers(r *Run, found []*foundShare) (lost []int32) {
 			unnumbered[n] = true
 		}
 	}
-	for _, each := range found {
+	for _, each := range slices.SortedStableFunc(slices.Values(found), func(a, b *foundShare) int { return cmp.Compare(a.lateBy(), b.lateBy()) }) {
 		f.takeNumber(r, each.state)
 	}
 	for _, n := range r.row.Numbered {

@@ -101,7 +101,7 @@ func (f *Fleet) outlive(s *share, loss *wire.End) bool {
 	case s.row.Leave == leftLost:
 		return true
 	case s.joining() && (s.row.Recruit.Replaces != nil || r.over()):
-		r.recruitAt = f.env.Now().Add(recruitPause) // Its vacancy is open again.
+		r.recruitAt = max(r.recruitAt, f.env.Now().Add(recruitPause)) // Its vacancy is open again.
 	case f.dispensable(s):
 		f.noteLoss(s, loss)
 	case !s.hasLeft() && !s.joining():
@@ -243,7 +243,7 @@ func (f *Fleet) hearLeft(s *share, state *wire.ShareState) {
 		if len(first) > len(s.row.Nodes) && int64(f.stopTime(s, state)) >= s.row.GivenUp {
 			detail := "the agent of " + f.hostList(s.row.Nodes) + " fell silent"
 			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: s.row.GivenUp, Detail: detail})
-		} else if r.stagesRecruits() && s.row.Fence == 0 {
+		} else if s.row.StagedOver {
 			before := int64(f.stopTime(s, state).Add(-2 * jobspec.Simultaneous))
 			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: before, Detail: "a replacement's stage-in may have undone its work"})
 		}

@@ -67,6 +67,7 @@ func (r *Run) Wants() int32 { return r.wants }
 
 // Replace gives a run free nodes of each lot, up to as many as it Wants.
 func (f *Fleet) Replace(r *Run, take []int32) {
+	f.noteStagedOver(r)
 	open := r.openVacancies()
 	for i, node := range f.pickFree(r.ID.Job, take, 0) {
 		f.recruit(r, []int32{node}, &open[i].Node)

@@ -3,13 +3,17 @@ package fleet
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
 // A recruit's stage-in follows the rules of any other: it waits for the fences of what it replaces, may undo that one's work,
-// is charged, and cannot fail for ever.
+// is charged, and has its failures told.
+
+// stagePause follows one that has failed.
+const stagePause = 10 * time.Second
 
 // fenced reports whether a share that the run has given up may still be running.
 func (r *Run) fenced() bool {
@@ -30,15 +34,20 @@ func (f *Fleet) chargeStageIn(s *share, goesOn bool) {
 	}
 }
 
-// hearFailedStageIn counts one among the losses that a run may outlive.
+// hearFailedStageIn leaves the run to wait for as long as for any replacement, since its data may be away only for a while.
 func (f *Fleet) hearFailedStageIn(s *share, state *wire.ShareState) {
 	r := s.run
 	if !s.waitsToReplace() || s.hasLeft() || r.over() || !strings.HasPrefix(state.Detail, jobspec.StageFailed) {
 		return
 	}
-	detail := "on " + f.hostList(s.row.Nodes) + ", " + state.Detail
-	f.tellOf(r, f.env.Now(), "got no replacement: "+detail)
-	if r.row.Spare--; r.row.Spare < 0 {
-		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(f.env.Now()), Detail: detail, CostsTry: true})
+	f.tellOf(r, f.env.Now(), "got no replacement: on "+f.hostList(s.row.Nodes)+", "+state.Detail)
+	r.recruitAt = f.env.Now().Add(stagePause)
+}
+
+// noteStagedOver comes before a replacement is told to stage in.
+func (f *Fleet) noteStagedOver(r *Run) {
+	if lead := r.lostLead; lead != nil && r.stagesRecruits() {
+		lead.row.StagedOver = true
+		f.saveShare(lead)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -45,12 +46,12 @@ type Records struct {
 func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Facts, bool)) {
 	q := &inquiry{call: call, found: make(map[uint64]*finding, len(ids))}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
-	facts, unmet := make(map[uint64]Facts, len(ids)), map[uint64][]*tuttiv1.Dependency{}
+	facts, waits := make(map[uint64]Facts, len(ids)), map[uint64]*rows.Ticket{}
 	for _, id := range ids {
 		if a := l.arrays[id]; a != nil {
-			unmet[id] = slices.Clone(a.row.After)
-		} else if job, ok := l.host.Live(id); ok && len(job.Ticket.GetAfter()) > 0 {
-			unmet[id] = job.Ticket.After // A ticket is replaced, and never changed.
+			waits[id] = &rows.Ticket{After: slices.Clone(a.row.After)}
+		} else if job, ok := l.host.Live(id); ok && !jobspec.Finished(job.State) {
+			waits[id] = job.Ticket // A ticket is replaced, and never changed.
 		}
 		if f, ok := live(id); ok {
 			facts[id] = f
@@ -70,7 +71,7 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 		response := q.response(ids)
 		response.Expired = expired
 		for _, job := range response.Jobs {
-			job.Unmet = unmet[job.Id]
+			job.Unmet, job.ArrayId = waits[job.Id].GetAfter(), waits[job.Id].GetArray()
 		}
 		if err != nil || proto.Size(response) > maxDetails {
 			return nil, connect.NewError(connect.CodeResourceExhausted, errTooLong.Error())
@@ -98,7 +99,7 @@ type finding struct {
 func (q *inquiry) add(id uint64, f Facts) {
 	d := &tuttiv1.Details{
 		Id: id, Begin: f.Spec.Begin, Array: f.Spec.Array, After: f.Spec.After, NoRequeue: f.Spec.NoRequeue,
-		Attempt: f.Attempt, FalseStarts: f.FalseStarts, ArrayId: f.Array,
+		Attempt: f.Attempt, FalseStarts: f.FalseStarts,
 	}
 	for _, piece := range f.Spec.Pieces {
 		d.Pieces = append(d.Pieces, jobspec.WithoutScript(piece))

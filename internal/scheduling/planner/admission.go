@@ -52,7 +52,7 @@ func (q *Queue) lateUntil(e *Entry) int64 {
 		return plan.Never
 	case !enough(e.Needs, q.up):
 		return max(p.absences.until, e.NotBefore, 1)
-	case q.isFar(e):
+	case q.isFar(e) && e.withinReachAt() > p.env.Now():
 		return e.NotBefore
 	}
 	return 0

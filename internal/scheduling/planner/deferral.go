@@ -26,6 +26,8 @@ func (q *Queue) weighDeferral(e *Entry) {
 		near = 0
 	case !far:
 		return
+	case e.seat != nil && e.withinReachAt() > p.env.Now():
+		near = min(near, e.withinReachAt())
 	}
 	if e.nearing == nil {
 		e.nearing = &timers.Timer{}
@@ -40,6 +42,17 @@ func (q *Queue) weighDeferral(e *Entry) {
 
 func (q *Queue) isFar(e *Entry) bool {
 	return q.started && core.Time(e.NotBefore).Add(-q.planner.beginHorizon()) > q.planner.env.Now()
+}
+
+// withinReachAt returns when an entry may need a hold for the lead of its workflow, however far its begin time is.
+func (e *Entry) withinReachAt() core.Time {
+	switch pt := e.part; {
+	case pt == nil:
+		return core.Never
+	case pt.hold != nil:
+		return 0
+	}
+	return core.Time(e.NotBefore - e.part.reach)
 }
 
 // reserveFrom sets the time from which a part is reserved, or plan.Never. It must not be called during a pass.

@@ -29,11 +29,11 @@ func (p *Planner) Aim(m *wire.Aim) {
 		p.unsettle(pt)
 	}
 	former := pt.From
-	p.reserveFrom(pt, from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	if pt.reach > 0 {
 		pt.reach += int64(pt.Margins().Tail) // The parent cannot tell that from its lead.
 	}
+	p.reserveFrom(pt, from)
 	p.parts.allowance.count(pt)
 	p.refile(pt)
 	pt.SetPlace(int16(m.Tier), pt.Quiet)
