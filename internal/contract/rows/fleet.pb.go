@@ -176,7 +176,9 @@ type FleetRun struct {
 	// Places has the latest word of the job's pieces.
 	Places []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
 	// Prolonged says that the task's limit has grown since the start.
-	Prolonged     bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
+	Prolonged bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
+	// Lost has the shares whose loss it has outlived.
+	Lost          []uint64 `protobuf:"fixed64,530,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *FleetRun) GetProlonged() bool {
 		return x.Prolonged
 	}
 	return false
+}
+
+func (x *FleetRun) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // FleetFarewell is the bill for the grace of a script that was last stopped to start again.
@@ -1659,7 +1668,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x8b\x0e\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa0\x0e\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1723,7 +1732,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bfarewell\x18\xe6\x01 \x01(\v2\x19.tutti.rows.FleetFarewellR\bfarewell\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
 	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x1d\n" +
-	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\"O\n" +
+	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\x12\x13\n" +
+	"\x04lost\x18\x92\x04 \x03(\x06R\x04lost\"O\n" +
 	"\rFleetFarewell\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x01R\x05grace\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x01R\x05nodes\x12\x12\n" +

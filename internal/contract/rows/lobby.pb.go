@@ -317,7 +317,9 @@ type RestoreFence struct {
 	// Last is the backup's highest job number.
 	Last uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	// Span is for how long a script can go on with no word from its scheduler.
-	Span          int64 `protobuf:"varint,2,opt,name=span,proto3" json:"span,omitempty"`
+	Span int64 `protobuf:"varint,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Dead has the agents, in order, whose machines have been declared dead since it began.
+	Dead          []int32 `protobuf:"varint,3,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *RestoreFence) GetSpan() int64 {
 		return x.Span
 	}
 	return 0
+}
+
+func (x *RestoreFence) GetDead() []int32 {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
 }
 
 // LobbyArray is what changes about an array. Its spec has a row of its own.
@@ -979,10 +988,11 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12\x16\n" +
-	"\x06heeded\x18\x04 \x01(\rR\x06heeded\"6\n" +
+	"\x06heeded\x18\x04 \x01(\rR\x06heeded\"J\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
-	"\x04span\x18\x02 \x01(\x03R\x04span\"\xb8\x02\n" +
+	"\x04span\x18\x02 \x01(\x03R\x04span\x12\x12\n" +
+	"\x04dead\x18\x03 \x03(\x05R\x04dead\"\xb8\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

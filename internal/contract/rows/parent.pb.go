@@ -99,7 +99,10 @@ type ParentCounter struct {
 	RestoredAlone bool           `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	Fences        []*ParentFence `protobuf:"bytes,700,rep,name=fences,proto3" json:"fences,omitempty"`
 	// BackedUp is when the latest backup to be restored was taken.
-	BackedUp      int64 `protobuf:"varint,945,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	BackedUp int64 `protobuf:"varint,945,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// Keys_after is set while clusters, but for those in keys_heard, may have keys that a restore has lost. They are of the ids above it.
+	KeysAfter     *uint64 `protobuf:"varint,530,opt,name=keys_after,json=keysAfter,proto3,oneof" json:"keys_after,omitempty"`
+	KeysHeard     []int32 `protobuf:"varint,531,rep,packed,name=keys_heard,json=keysHeard,proto3" json:"keys_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +191,20 @@ func (x *ParentCounter) GetBackedUp() int64 {
 		return x.BackedUp
 	}
 	return 0
+}
+
+func (x *ParentCounter) GetKeysAfter() uint64 {
+	if x != nil && x.KeysAfter != nil {
+		return *x.KeysAfter
+	}
+	return 0
+}
+
+func (x *ParentCounter) GetKeysHeard() []int32 {
+	if x != nil {
+		return x.KeysHeard
+	}
+	return nil
 }
 
 // ParentFence is a restored cluster's, and stands until that cluster says otherwise.
@@ -1379,7 +1396,7 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x83\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xd7\x02\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
@@ -1388,7 +1405,12 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x06steady\x18> \x01(\x03R\x06steady\x12&\n" +
 	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x120\n" +
 	"\x06fences\x18\xbc\x05 \x03(\v2\x17.tutti.rows.ParentFenceR\x06fences\x12\x1c\n" +
-	"\tbacked_up\x18\xb1\a \x01(\x03R\bbackedUp\"7\n" +
+	"\tbacked_up\x18\xb1\a \x01(\x03R\bbackedUp\x12#\n" +
+	"\n" +
+	"keys_after\x18\x92\x04 \x01(\x04H\x00R\tkeysAfter\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"keys_heard\x18\x93\x04 \x03(\x05R\tkeysHeardB\r\n" +
+	"\v_keys_after\"7\n" +
 	"\vParentFence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9f\x01\n" +
@@ -1585,6 +1607,7 @@ func file_tutti_rows_parent_proto_init() {
 		return
 	}
 	file_tutti_rows_lobby_proto_init()
+	file_tutti_rows_parent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_rows_parent_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tutti_rows_parent_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tutti_rows_parent_proto_msgTypes[6].OneofWrappers = []any{}

@@ -222,6 +222,7 @@ type ToAgent struct {
 	//	*ToAgent_Cue
 	//	*ToAgent_Prolong
 	//	*ToAgent_RenewStageIns
+	//	*ToAgent_Progress
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,6 +445,15 @@ func (x *ToAgent) GetRenewStageIns() *RenewStageIns {
 	return nil
 }
 
+func (x *ToAgent) GetProgress() *Progress {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Progress); ok {
+			return x.Progress
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -528,6 +538,10 @@ type ToAgent_RenewStageIns struct {
 	RenewStageIns *RenewStageIns `protobuf:"bytes,183,opt,name=renew_stage_ins,json=renewStageIns,proto3,oneof"`
 }
 
+type ToAgent_Progress struct {
+	Progress *Progress `protobuf:"bytes,530,opt,name=progress,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -567,6 +581,8 @@ func (*ToAgent_Cue) isToAgent_Body() {}
 func (*ToAgent_Prolong) isToAgent_Body() {}
 
 func (*ToAgent_RenewStageIns) isToAgent_Body() {}
+
+func (*ToAgent_Progress) isToAgent_Body() {}
 
 // PrepareNodes takes idle nodes into a berth, which is those that are made ready for one piece, with its
 // spares. They run their prolog. The agent always answers with the nodes' steps.
@@ -1365,7 +1381,10 @@ type StartShare struct {
 	// Replaces names the lost node whose place it takes, if it does.
 	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// ScriptKey is set if the task lacks its script, which has been sent in parts.
-	ScriptKey     uint64 `protobuf:"fixed64,780,opt,name=script_key,json=scriptKey,proto3" json:"script_key,omitempty"`
+	ScriptKey uint64 `protobuf:"fixed64,780,opt,name=script_key,json=scriptKey,proto3" json:"script_key,omitempty"`
+	// Lost has the shares that its run had lost when a recruit was ordered. Number, counted from 1, is that under which a replacement has staged in.
+	Lost          []uint64 `protobuf:"fixed64,530,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Number        int32    `protobuf:"varint,531,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1492,20 @@ func (x *StartShare) GetReplaces() string {
 func (x *StartShare) GetScriptKey() uint64 {
 	if x != nil {
 		return x.ScriptKey
+	}
+	return 0
+}
+
+func (x *StartShare) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *StartShare) GetNumber() int32 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -2943,7 +2976,9 @@ type Greeting struct {
 	// NoCgroup says that it runs scripts, and cannot give them control groups.
 	NoCgroup bool `protobuf:"varint,5,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
 	// Unconfined says why it runs no script in its slices, if it has any.
-	Unconfined    string `protobuf:"bytes,570,opt,name=unconfined,proto3" json:"unconfined,omitempty"`
+	Unconfined string `protobuf:"bytes,570,opt,name=unconfined,proto3" json:"unconfined,omitempty"`
+	// Progress is the last that it has been told. It is unset if the agent keeps none.
+	Progress      *Progress `protobuf:"bytes,530,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3018,6 +3053,13 @@ func (x *Greeting) GetUnconfined() string {
 		return x.Unconfined
 	}
 	return ""
+}
+
+func (x *Greeting) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 // ShareState is the whole state of a share.
@@ -3513,6 +3555,59 @@ func (x *Shed) GetFrozenFor() int64 {
 	return 0
 }
 
+// Progress is that of a cluster's scheduler and of the parent, as in a JobNews. An agent keeps it for its later greetings.
+type Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           uint64                 `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
+	Parents       uint64                 `protobuf:"varint,2,opt,name=parents,proto3" json:"parents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Progress) GetOwn() uint64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *Progress) GetParents() uint64 {
+	if x != nil {
+		return x.Parents
+	}
+	return 0
+}
+
 type Checked_Turn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are digests. Target is zero if nothing is there.
@@ -3524,7 +3619,7 @@ type Checked_Turn struct {
 
 func (x *Checked_Turn) Reset() {
 	*x = Checked_Turn{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3631,7 @@ func (x *Checked_Turn) String() string {
 func (*Checked_Turn) ProtoMessage() {}
 
 func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,16 +3673,19 @@ type ShareState_Origin struct {
 	// Recruit says that it joined a run that had started.
 	Recruit     bool   `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
 	FalseStarts uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
-	// Numbered is a lead's host list as it began, if its nodes have staged in. Replaces is its order's.
-	Numbered      string `protobuf:"bytes,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
-	Replaces      string `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Numbered is a lead's host list as it began, if its nodes have staged in. The rest are its order's.
+	Numbered      string   `protobuf:"bytes,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	Replaces      string   `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Lost          []uint64 `protobuf:"fixed64,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Number        int32    `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
+	Array         uint64   `protobuf:"varint,12,opt,name=array,proto3" json:"array,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState_Origin) Reset() {
 	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3697,7 @@ func (x *ShareState_Origin) String() string {
 func (*ShareState_Origin) ProtoMessage() {}
 
 func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,12 +3776,33 @@ func (x *ShareState_Origin) GetReplaces() string {
 	return ""
 }
 
+func (x *ShareState_Origin) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *ShareState_Origin) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShareState_Origin) GetArray() uint64 {
+	if x != nil {
+		return x.Array
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\b\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xd8\b\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -3706,7 +3825,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cue\x125\n" +
 	"\aprolong\x18\x98\x02 \x01(\v2\x18.tutti.wire.ProlongShareH\x00R\aprolong\x12D\n" +
-	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageInsB\x06\n" +
+	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageIns\x123\n" +
+	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressH\x00R\bprogressB\x06\n" +
 	"\x04body\"\xb1\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
@@ -3775,7 +3895,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xce\x02\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xfc\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -3789,7 +3909,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\x1e\n" +
 	"\n" +
-	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\"\xec\x02\n" +
+	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\x12\x13\n" +
+	"\x04lost\x18\x92\x04 \x03(\x06R\x04lost\x12\x17\n" +
+	"\x06number\x18\x93\x04 \x01(\x05R\x06number\"\xec\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3899,7 +4021,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bCueShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\bR\x05begin\x12\x1c\n" +
-	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\xb2\x01\n" +
+	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\xe5\x01\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
@@ -3908,7 +4030,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\x83\r\n" +
+	"unconfined\x121\n" +
+	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\"\xc5\r\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3959,7 +4082,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\x89\x02\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xcb\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
@@ -3969,7 +4092,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\arecruit\x18\x06 \x01(\bR\arecruit\x12!\n" +
 	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\x12\x1a\n" +
 	"\bnumbered\x18\b \x01(\tR\bnumbered\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\"U\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\x12\x12\n" +
+	"\x04lost\x18\n" +
+	" \x03(\x06R\x04lost\x12\x16\n" +
+	"\x06number\x18\v \x01(\x05R\x06number\x12\x14\n" +
+	"\x05array\x18\f \x01(\x04R\x05array\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -3979,7 +4106,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor*\xc7\x01\n" +
+	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor\"6\n" +
+	"\bProgress\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\x04R\x03own\x12\x18\n" +
+	"\aparents\x18\x02 \x01(\x04R\aparents*\xc7\x01\n" +
 	"\bNodeStep\x12\x19\n" +
 	"\x15NODE_STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10NODE_STEP_PROLOG\x10\x01\x12\x16\n" +
@@ -4003,7 +4133,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),             // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
@@ -4043,17 +4173,18 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Greeting)(nil),          // 35: tutti.wire.Greeting
 	(*ShareState)(nil),        // 36: tutti.wire.ShareState
 	(*Shed)(nil),              // 37: tutti.wire.Shed
-	(*Checked_Turn)(nil),      // 38: tutti.wire.Checked.Turn
-	(*ShareState_Origin)(nil), // 39: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 40: tutti.wire.Visit
-	(*Task)(nil),              // 41: tutti.wire.Task
-	(*Meeting)(nil),           // 42: tutti.wire.Meeting
-	(*NodeList)(nil),          // 43: tutti.wire.NodeList
-	(*Place)(nil),             // 44: tutti.wire.Place
-	(Outcome)(0),              // 45: tutti.wire.Outcome
-	(*Signals)(nil),           // 46: tutti.wire.Signals
-	(*End)(nil),               // 47: tutti.wire.End
-	(Wish)(0),                 // 48: tutti.wire.Wish
+	(*Progress)(nil),          // 38: tutti.wire.Progress
+	(*Checked_Turn)(nil),      // 39: tutti.wire.Checked.Turn
+	(*ShareState_Origin)(nil), // 40: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 41: tutti.wire.Visit
+	(*Task)(nil),              // 42: tutti.wire.Task
+	(*Meeting)(nil),           // 43: tutti.wire.Meeting
+	(*NodeList)(nil),          // 44: tutti.wire.NodeList
+	(*Place)(nil),             // 45: tutti.wire.Place
+	(Outcome)(0),              // 46: tutti.wire.Outcome
+	(*Signals)(nil),           // 47: tutti.wire.Signals
+	(*End)(nil),               // 48: tutti.wire.End
+	(Wish)(0),                 // 49: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -4072,57 +4203,59 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
 	28, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	40, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	41, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
 	34, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
 	20, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
-	14, // 20: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 21: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	36, // 22: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 23: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	14, // 24: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	36, // 25: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 26: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 27: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	41, // 28: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	13, // 29: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	15, // 30: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	42, // 31: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	16, // 32: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	17, // 33: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	43, // 34: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	44, // 35: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	22, // 36: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	45, // 37: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	35, // 38: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	36, // 39: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	30, // 40: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	32, // 41: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	31, // 42: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	27, // 43: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	8,  // 44: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	11, // 45: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	9,  // 46: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 47: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	14, // 48: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	38, // 49: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	41, // 50: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	36, // 51: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	17, // 52: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	46, // 53: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 54: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	45, // 55: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	17, // 56: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	47, // 57: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	37, // 58: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	48, // 59: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	39, // 60: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	13, // 61: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	38, // 20: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
+	14, // 21: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 22: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	36, // 23: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 24: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	14, // 25: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	36, // 26: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 27: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 28: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	42, // 29: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	13, // 30: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	15, // 31: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	43, // 32: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	16, // 33: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	17, // 34: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	44, // 35: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	45, // 36: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	22, // 37: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	46, // 38: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	35, // 39: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	36, // 40: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	30, // 41: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	32, // 42: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	31, // 43: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	27, // 44: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	8,  // 45: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	11, // 46: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	9,  // 47: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 48: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	14, // 49: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	39, // 50: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	42, // 51: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	36, // 52: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	17, // 53: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	47, // 54: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	38, // 55: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 56: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	46, // 57: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	17, // 58: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	48, // 59: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	37, // 60: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	49, // 61: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	40, // 62: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	13, // 63: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4154,6 +4287,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Cue)(nil),
 		(*ToAgent_Prolong)(nil),
 		(*ToAgent_RenewStageIns)(nil),
+		(*ToAgent_Progress)(nil),
 	}
 	file_tutti_wire_agent_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
@@ -4162,7 +4296,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1741,7 +1741,8 @@ type JobNews struct {
 	HeardProgress uint64          `protobuf:"varint,403,opt,name=heard_progress,json=heardProgress,proto3" json:"heard_progress,omitempty"`
 	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
 	// Remnant, from a restored parent, names an attempt. The child answers with the rest.
-	Remnant       *Remnant `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Remnant       *Remnant     `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Keys          *StartedKeys `protobuf:"bytes,530,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1850,13 @@ func (x *JobNews) GetNaming() *JobNews_Naming {
 func (x *JobNews) GetRemnant() *Remnant {
 	if x != nil {
 		return x.Remnant
+	}
+	return nil
+}
+
+func (x *JobNews) GetKeys() *StartedKeys {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -3088,11 +3096,13 @@ func (x *Doubt) GetUntil() int64 {
 // Go lets an armed attempt start at its T. Repeating it changes nothing but the
 // meeting's groups.
 type Go struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Revision      uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Meeting       *Meeting               `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Meeting  *Meeting               `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
+	// Key is set if the workflow has one, and the cluster is no partner's. The cluster keeps it for good.
+	Key           *StartedKey `protobuf:"bytes,530,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3151,6 +3161,13 @@ func (x *Go) GetRevision() uint32 {
 func (x *Go) GetMeeting() *Meeting {
 	if x != nil {
 		return x.Meeting
+	}
+	return nil
+}
+
+func (x *Go) GetKey() *StartedKey {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
@@ -4306,7 +4323,9 @@ type Reserved struct {
 	Granted bool    `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
 	Later   []int64 `protobuf:"varint,9,rep,packed,name=later,proto3" json:"later,omitempty"`
 	// The last slot ends then, unless this is zero.
-	End           int64 `protobuf:"varint,10,opt,name=end,proto3" json:"end,omitempty"`
+	End int64 `protobuf:"varint,10,opt,name=end,proto3" json:"end,omitempty"`
+	// Classes counts those that the cluster had when it was made.
+	Classes       int32 `protobuf:"varint,11,opt,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4411,12 +4430,21 @@ func (x *Reserved) GetEnd() int64 {
 	return 0
 }
 
+func (x *Reserved) GetClasses() int32 {
+	if x != nil {
+		return x.Classes
+	}
+	return 0
+}
+
 // Lacks lists the slots that a cluster cannot fill. It is sent when that changes, once what it has taken is saved.
 type Lacks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Number is that of the session's last Reserve. With zero, it asks for one.
-	Number        uint64        `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Lacks         []*Lacks_Lack `protobuf:"bytes,2,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	Number uint64        `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Lacks  []*Lacks_Lack `protobuf:"bytes,2,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// Classes is by reservation, for those that the cluster knows to be older than some of the classes that the parent counts.
+	Classes       map[string]int32 `protobuf:"bytes,3,rep,name=classes,proto3" json:"classes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4461,6 +4489,13 @@ func (x *Lacks) GetNumber() uint64 {
 func (x *Lacks) GetLacks() []*Lacks_Lack {
 	if x != nil {
 		return x.Lacks
+	}
+	return nil
+}
+
+func (x *Lacks) GetClasses() map[string]int32 {
+	if x != nil {
+		return x.Classes
 	}
 	return nil
 }
@@ -4544,6 +4579,120 @@ func (x *Remnant) GetWithTasks() bool {
 	return false
 }
 
+// A StartedKey is a copy of the parent's row for the key of a workflow, or its array, that has had go.
+type StartedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartedKey) Reset() {
+	*x = StartedKey{}
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartedKey) ProtoMessage() {}
+
+func (x *StartedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartedKey.ProtoReflect.Descriptor instead.
+func (*StartedKey) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *StartedKey) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StartedKey) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *StartedKey) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// StartedKeys, from a restored parent, asks for those of the jobs after one. The answer has the next few, or none.
+type StartedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Keys          []*StartedKey          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartedKeys) Reset() {
+	*x = StartedKeys{}
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartedKeys) ProtoMessage() {}
+
+func (x *StartedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartedKeys.ProtoReflect.Descriptor instead.
+func (*StartedKeys) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *StartedKeys) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *StartedKeys) GetKeys() []*StartedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
@@ -4560,7 +4709,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4721,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4783,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4795,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4874,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4886,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4949,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4961,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5130,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xc9\x06\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xf7\x06\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -4993,7 +5142,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bprogress\x18\x92\x03 \x01(\x04R\bprogress\x12&\n" +
 	"\x0eheard_progress\x18\x93\x03 \x01(\x04R\rheardProgress\x123\n" +
 	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12.\n" +
-	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x1aq\n" +
+	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x12,\n" +
+	"\x04keys\x18\x92\x04 \x01(\v2\x17.tutti.wire.StartedKeysR\x04keys\x1aq\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
@@ -5106,12 +5256,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"{\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xa6\x01\n" +
 	"\x02Go\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12-\n" +
-	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\"q\n" +
+	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12)\n" +
+	"\x03key\x18\x92\x04 \x01(\v2\x16.tutti.wire.StartedKeyR\x03key\"q\n" +
 	"\x06Extend\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -5194,7 +5345,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x128\n" +
-	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\xff\x01\n" +
+	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\x99\x02\n" +
 	"\bReserved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5206,22 +5357,35 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\agranted\x18\b \x01(\bR\agranted\x12\x14\n" +
 	"\x05later\x18\t \x03(\x03R\x05later\x12\x10\n" +
 	"\x03end\x18\n" +
-	" \x01(\x03R\x03end\"\xa7\x01\n" +
+	" \x01(\x03R\x03end\x12\x18\n" +
+	"\aclasses\x18\v \x01(\x05R\aclasses\"\x9d\x02\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\x05lacks\x18\x02 \x03(\v2\x16.tutti.wire.Lacks.LackR\x05lacks\x1aX\n" +
+	"\x05lacks\x18\x02 \x03(\v2\x16.tutti.wire.Lacks.LackR\x05lacks\x128\n" +
+	"\aclasses\x18\x03 \x03(\v2\x1e.tutti.wire.Lacks.ClassesEntryR\aclasses\x1aX\n" +
 	"\x04Lack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\x03R\x05begin\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\x05R\x05nodes\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xa3\x01\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\x1a:\n" +
+	"\fClassesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa3\x01\n" +
 	"\aRemnant\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12&\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1e\n" +
 	"\n" +
-	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks*f\n" +
+	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks\"F\n" +
+	"\n" +
+	"StartedKey\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"O\n" +
+	"\vStartedKeys\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12*\n" +
+	"\x04keys\x18\x02 \x03(\v2\x16.tutti.wire.StartedKeyR\x04keys*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -5242,7 +5406,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
@@ -5294,19 +5458,22 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Reserved)(nil),       // 47: tutti.wire.Reserved
 	(*Lacks)(nil),          // 48: tutti.wire.Lacks
 	(*Remnant)(nil),        // 49: tutti.wire.Remnant
-	(*JobNews_End)(nil),    // 50: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 51: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 52: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 53: tutti.wire.Lacks.Lack
-	(*Visit)(nil),          // 54: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 55: tutti.v1.Piece
-	(*Task)(nil),           // 56: tutti.wire.Task
-	(*Meeting)(nil),        // 57: tutti.wire.Meeting
-	(*Signals)(nil),        // 58: tutti.wire.Signals
-	(Outcome)(0),           // 59: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 60: tutti.wire.RunStatus
-	(*Place)(nil),          // 61: tutti.wire.Place
-	(tuttiv1.State)(0),     // 62: tutti.v1.State
+	(*StartedKey)(nil),     // 50: tutti.wire.StartedKey
+	(*StartedKeys)(nil),    // 51: tutti.wire.StartedKeys
+	(*JobNews_End)(nil),    // 52: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 53: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 54: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 55: tutti.wire.Lacks.Lack
+	nil,                    // 56: tutti.wire.Lacks.ClassesEntry
+	(*Visit)(nil),          // 57: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 58: tutti.v1.Piece
+	(*Task)(nil),           // 59: tutti.wire.Task
+	(*Meeting)(nil),        // 60: tutti.wire.Meeting
+	(*Signals)(nil),        // 61: tutti.wire.Signals
+	(Outcome)(0),           // 62: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 63: tutti.wire.RunStatus
+	(*Place)(nil),          // 64: tutti.wire.Place
+	(tuttiv1.State)(0),     // 65: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5332,7 +5499,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	39, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	41, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	43, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	54, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	57, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	34, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
 	44, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
 	46, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
@@ -5347,50 +5514,54 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	20, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
 	48, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	55, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	58, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	5,  // 39: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
 	4,  // 40: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	9,  // 41: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	11, // 42: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	50, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	51, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	52, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	52, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	53, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	54, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
 	49, // 46: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	4,  // 47: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	18, // 48: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	17, // 49: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	16, // 50: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 51: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	56, // 52: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	26, // 53: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	56, // 54: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	17, // 55: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	57, // 56: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	58, // 57: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	58, // 58: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	59, // 59: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	26, // 60: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	36, // 61: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	42, // 62: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 63: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	60, // 64: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	60, // 65: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	45, // 66: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	36, // 67: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	61, // 68: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	45, // 69: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	47, // 70: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	55, // 71: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	53, // 72: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	4,  // 73: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	56, // 74: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	62, // 75: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	50, // 76: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	51, // 47: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
+	4,  // 48: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	18, // 49: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	17, // 50: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	16, // 51: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 52: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	59, // 53: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	26, // 54: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	59, // 55: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	17, // 56: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	60, // 57: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	50, // 58: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
+	61, // 59: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	61, // 60: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	62, // 61: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	26, // 62: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	36, // 63: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	42, // 64: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 65: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	63, // 66: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	63, // 67: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	45, // 68: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	36, // 69: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	64, // 70: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	45, // 71: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	47, // 72: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	58, // 73: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	55, // 74: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	56, // 75: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	4,  // 76: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	59, // 77: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	50, // 78: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	65, // 79: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	52, // 80: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5450,7 +5621,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
