@@ -3448,7 +3448,9 @@ type Details struct {
 	// Unmet has what it still waits for. A task also waits for its array's.
 	Unmet []*Dependency `protobuf:"bytes,10,rep,name=unmet,proto3" json:"unmet,omitempty"`
 	// ArrayId is set for a task that has not finished.
-	ArrayId       uint64 `protobuf:"varint,11,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
+	ArrayId uint64 `protobuf:"varint,11,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
+	// Proposed has the jobs that a change which is under way would have it wait for.
+	Proposed      []uint64 `protobuf:"varint,550,rep,packed,name=proposed,proto3" json:"proposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3558,6 +3560,13 @@ func (x *Details) GetArrayId() uint64 {
 		return x.ArrayId
 	}
 	return 0
+}
+
+func (x *Details) GetProposed() []uint64 {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
 }
 
 // Paths is a Script's folder and files. Once it has started, output and error are those
@@ -3781,7 +3790,13 @@ type UpdateRequest struct {
 	// It is refused for a task of such an array. Only a limit may go with it.
 	After *Dependencies `protobuf:"bytes,240,opt,name=after,proto3" json:"after,omitempty"`
 	// Requeue stops a running job, or an array's running tasks, to run again. It goes with no other change but a hold.
-	Requeue       bool `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	Requeue bool `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	// AddToLimit goes with after, in place of a limit. It adds seconds to the job's limit, or to that of each queued task of an array.
+	AddToLimit float64 `protobuf:"fixed64,550,opt,name=add_to_limit,json=addToLimit,proto3" json:"add_to_limit,omitempty"`
+	// Propose goes alone, and changes nothing. For 15 s, Details shows these dependencies to others who look for a circle.
+	Propose *Dependencies `protobuf:"bytes,551,opt,name=propose,proto3" json:"propose,omitempty"`
+	// Proposal goes with after. The change is refused unless that one still stands. By itself, it withdraws it.
+	Proposal      uint64 `protobuf:"fixed64,552,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3893,9 +3908,32 @@ func (x *UpdateRequest) GetRequeue() bool {
 	return false
 }
 
+func (x *UpdateRequest) GetAddToLimit() float64 {
+	if x != nil {
+		return x.AddToLimit
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetPropose() *Dependencies {
+	if x != nil {
+		return x.Propose
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetProposal() uint64 {
+	if x != nil {
+		return x.Proposal
+	}
+	return 0
+}
+
 type UpdateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Proposal answers propose, in place of the job. It is zero if the job has finished.
+	Proposal      uint64 `protobuf:"fixed64,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3937,6 +3975,13 @@ func (x *UpdateResponse) GetJob() *Summary {
 	return nil
 }
 
+func (x *UpdateResponse) GetProposal() uint64 {
+	if x != nil {
+		return x.Proposal
+	}
+	return 0
+}
+
 // ChangeRequest does to each of some jobs and arrays what a CancelRequest or an UpdateRequest would.
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3948,14 +3993,18 @@ type ChangeRequest struct {
 	// Describe asks for the summaries of the jobs that are not refused.
 	Describe bool `protobuf:"varint,4,opt,name=describe,proto3" json:"describe,omitempty"`
 	// Cancel excludes held, priority and limit.
-	Cancel        bool     `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	OnlyQueued    bool     `protobuf:"varint,6,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
-	Held          *bool    `protobuf:"varint,7,opt,name=held,proto3,oneof" json:"held,omitempty"`
-	AsOwner       bool     `protobuf:"varint,8,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
-	Priority      *int32   `protobuf:"varint,9,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
-	Limit         *float64 `protobuf:"fixed64,10,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	FreeTurn      bool     `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
-	Rerun         bool     `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Cancel     bool     `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	OnlyQueued bool     `protobuf:"varint,6,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
+	Held       *bool    `protobuf:"varint,7,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	AsOwner    bool     `protobuf:"varint,8,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
+	Priority   *int32   `protobuf:"varint,9,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Limit      *float64 `protobuf:"fixed64,10,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	FreeTurn   bool     `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	Rerun      bool     `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// A cancel in two rounds names one job of each other scheduler, and has a digest that all of them get alike. If its second
+	// round does not come, its jobs get no start until those have been asked. It is then made if any of them has made it.
+	Others        []uint64 `protobuf:"varint,550,rep,packed,name=others,proto3" json:"others,omitempty"`
+	Digest        uint64   `protobuf:"fixed64,551,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4072,6 +4121,20 @@ func (x *ChangeRequest) GetRerun() bool {
 		return x.Rerun
 	}
 	return false
+}
+
+func (x *ChangeRequest) GetOthers() []uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // ChangeResponse has its lists in order of id. A job that is refused keeps no other from changing.
@@ -7376,7 +7439,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"f\n" +
 	"\x0fDetailsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\x12,\n" +
-	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\xf5\x02\n" +
+	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\x92\x03\n" +
 	"\aDetails\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12%\n" +
@@ -7390,7 +7453,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\x12*\n" +
 	"\x05unmet\x18\n" +
 	" \x03(\v2\x14.tutti.v1.DependencyR\x05unmet\x12\x19\n" +
-	"\barray_id\x18\v \x01(\x04R\aarrayId\"\x8d\x01\n" +
+	"\barray_id\x18\v \x01(\x04R\aarrayId\x12\x1b\n" +
+	"\bproposed\x18\xa6\x04 \x03(\x04R\bproposed\"\x8d\x01\n" +
 	"\x05Paths\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +
@@ -7405,7 +7469,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xe7\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xda\x03\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
@@ -7417,12 +7481,17 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tfree_turn\x18o \x01(\bR\bfreeTurn\x12\x14\n" +
 	"\x05rerun\x18p \x01(\bR\x05rerun\x12-\n" +
 	"\x05after\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05after\x12\x19\n" +
-	"\arequeue\x18\x98\x02 \x01(\bR\arequeueB\a\n" +
+	"\arequeue\x18\x98\x02 \x01(\bR\arequeue\x12!\n" +
+	"\fadd_to_limit\x18\xa6\x04 \x01(\x01R\n" +
+	"addToLimit\x121\n" +
+	"\apropose\x18\xa7\x04 \x01(\v2\x16.tutti.v1.DependenciesR\apropose\x12\x1b\n" +
+	"\bproposal\x18\xa8\x04 \x01(\x06R\bproposalB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
-	"\x06_limit\"5\n" +
+	"\x06_limit\"Q\n" +
 	"\x0eUpdateResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xbf\x03\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1a\n" +
+	"\bproposal\x18\x02 \x01(\x06R\bproposal\"\xf1\x03\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x120\n" +
@@ -7437,7 +7506,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x1b\n" +
 	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
-	"\x05rerun\x18p \x01(\bR\x05rerun\"@\n" +
+	"\x05rerun\x18p \x01(\bR\x05rerun\x12\x17\n" +
+	"\x06others\x18\xa6\x04 \x03(\x04R\x06others\x12\x17\n" +
+	"\x06digest\x18\xa7\x04 \x01(\x06R\x06digest\"@\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTEP_PREPARE\x10\x01\x12\x10\n" +
@@ -7884,87 +7955,88 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	19,  // 44: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
 	1,   // 45: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
 	12,  // 46: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	19,  // 47: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,   // 48: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	19,  // 49: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	82,  // 50: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	15,  // 51: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	19,  // 52: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	19,  // 53: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	1,   // 54: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	6,   // 55: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	54,  // 56: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	57,  // 57: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	60,  // 58: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	57,  // 59: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	83,  // 60: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	13,  // 61: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	60,  // 62: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	13,  // 63: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	84,  // 64: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	85,  // 65: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	63,  // 66: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	63,  // 67: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	68,  // 68: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	69,  // 69: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	71,  // 70: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	86,  // 71: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	87,  // 72: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	7,   // 73: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	68,  // 74: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	70,  // 75: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	69,  // 76: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	74,  // 77: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	13,  // 78: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	77,  // 79: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	19,  // 80: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	9,   // 81: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	13,  // 82: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27,  // 83: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29,  // 84: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31,  // 85: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33,  // 86: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35,  // 87: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37,  // 88: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41,  // 89: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	72,  // 90: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	75,  // 91: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43,  // 92: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45,  // 93: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47,  // 94: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	78,  // 95: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49,  // 96: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 97: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55,  // 98: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58,  // 99: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61,  // 100: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	66,  // 101: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	64,  // 102: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	28,  // 103: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30,  // 104: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32,  // 105: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34,  // 106: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36,  // 107: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38,  // 108: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42,  // 109: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	73,  // 110: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	76,  // 111: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44,  // 112: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46,  // 113: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48,  // 114: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	79,  // 115: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50,  // 116: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 117: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56,  // 118: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59,  // 119: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62,  // 120: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67,  // 121: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	65,  // 122: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	103, // [103:123] is the sub-list for method output_type
-	83,  // [83:103] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	12,  // 47: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	19,  // 48: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,   // 49: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	19,  // 50: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	82,  // 51: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	15,  // 52: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	19,  // 53: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	19,  // 54: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	1,   // 55: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	6,   // 56: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	54,  // 57: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	57,  // 58: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	60,  // 59: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	57,  // 60: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	83,  // 61: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	13,  // 62: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	60,  // 63: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	13,  // 64: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	84,  // 65: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	85,  // 66: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	63,  // 67: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	63,  // 68: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	68,  // 69: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	69,  // 70: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	71,  // 71: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	86,  // 72: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	87,  // 73: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	7,   // 74: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	68,  // 75: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	70,  // 76: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	69,  // 77: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	74,  // 78: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	13,  // 79: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	77,  // 80: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	19,  // 81: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	9,   // 82: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	13,  // 83: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27,  // 84: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29,  // 85: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31,  // 86: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33,  // 87: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35,  // 88: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37,  // 89: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41,  // 90: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	72,  // 91: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	75,  // 92: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43,  // 93: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45,  // 94: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47,  // 95: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	78,  // 96: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49,  // 97: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 98: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55,  // 99: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58,  // 100: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61,  // 101: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	66,  // 102: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	64,  // 103: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	28,  // 104: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30,  // 105: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32,  // 106: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34,  // 107: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36,  // 108: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38,  // 109: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42,  // 110: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	73,  // 111: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	76,  // 112: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44,  // 113: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46,  // 114: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48,  // 115: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	79,  // 116: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50,  // 117: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 118: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56,  // 119: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59,  // 120: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62,  // 121: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67,  // 122: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	65,  // 123: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	104, // [104:124] is the sub-list for method output_type
+	84,  // [84:104] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

@@ -583,7 +583,8 @@ type Change struct {
 	Rerun    bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	Requeue  bool          `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	// Drop after ends the dependencies that a task has apart from its array's.
-	DropAfter     bool `protobuf:"varint,13,opt,name=drop_after,json=dropAfter,proto3" json:"drop_after,omitempty"`
+	DropAfter     bool    `protobuf:"varint,13,opt,name=drop_after,json=dropAfter,proto3" json:"drop_after,omitempty"`
+	AddToLimit    float64 `protobuf:"fixed64,550,opt,name=add_to_limit,json=addToLimit,proto3" json:"add_to_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +687,13 @@ func (x *Change) GetDropAfter() bool {
 		return x.DropAfter
 	}
 	return false
+}
+
+func (x *Change) GetAddToLimit() float64 {
+	if x != nil {
+		return x.AddToLimit
+	}
+	return 0
 }
 
 // Sweep is a change to many jobs that has been taken, and is not complete.
@@ -1016,7 +1024,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\xca\x02\n" +
+	"\vKIND_CANCEL\x10\x04\"\xed\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -1029,7 +1037,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05rerun\x18\f \x01(\bR\x05rerun\x12\x19\n" +
 	"\arequeue\x18\x98\x02 \x01(\bR\arequeue\x12\x1d\n" +
 	"\n" +
-	"drop_after\x18\r \x01(\bR\tdropAfterB\a\n" +
+	"drop_after\x18\r \x01(\bR\tdropAfter\x12!\n" +
+	"\fadd_to_limit\x18\xa6\x04 \x01(\x01R\n" +
+	"addToLimitB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"~\n" +
