@@ -76,68 +76,9 @@ func TestKnownAnUrgentWorkflowWaitsForAPreemptibleOnesPromise(t *testing.T) {
 	knownbug.Expect(t, "E79", errorIf(wait > 15, "it came to idle clusters, and waited %.0f s", wait))
 }
 
-// The drain moves nine holds, which is one more than a pass chooses again for. All would fit on the nodes that the jobs cannot use.
-func TestKnownTheNinthHoldThatADrainMovesTakesAWaitingJobsNode(t *testing.T) {
-	t.Parallel()
-	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 400\n[[cluster]]\nname = 'a'\n"
-	for _, kind := range []string{"'x[1-9]'\nfeatures = ['plain', 'x']", "'y[1-9]'\nfeatures = ['plain', 'y']", "'g[1-9]'\ngpus = 1"} {
-		text += "[[cluster.nodes]]\ncpus = 1\nmemory = '1G'\nnames = " + kind + "\n"
-	}
-	config, err := site.Parse("stage.toml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := stageOf(t, config, sim.Options{})
-	s.send(2, job("busy", "zed", 20*hour, trace.Piece{Cluster: "a", Nodes: 18, Features: []string{"plain"}}))
-	for i := range 9 {
-		s.send(3, booking(fmt.Sprint("any", i), "bea", 600, 10*hour, on("a", 1)))
-		s.send(5+float64(i)/10, from(700, job(fmt.Sprint("picky", i), "ann", hour, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"x"}})))
-	}
-	s.send(10, &trace.Line{Cancel: "busy"})
-	s.send(20, draining("g[1-9]"))
-	s.RunUntil(710)
-	late := s.get("picky8").Summary.Start - s.Zero().Seconds() - 700
-	knownbug.Expect(t, "E81", errorIf(late > 10, "the last job is to start %.0f s late", late))
-}
-
-// The first prolog to end shortens the lead, so that one of the two jobs fits before the wide one. The crowd puts them in different batches.
-func TestKnownAJobPassesAHigherTwinWhileANewLeadSpreads(t *testing.T) {
-	s := withPrologs(t, 4, 5, false)
-	s.send(1, job("lesson", "tom", day, on("a", 1)))
-	s.send(1.5, from(1200, ranked(9, job("wide", "zed", hour, on("a", 3)))))
-	s.send(2, job("low", "ann", 1000, on("a", 3)))
-	for i := range 3000 {
-		s.send(3, job(fmt.Sprint("crowd", i), "cy", hour, on("a", 4)))
-	}
-	s.send(4, ranked(5, job("high", "ann", 1000, on("a", 3))))
-	s.RunUntil(20)
-	knownbug.Expect(t, "E82", s.passed("high", "low"))
-}
-
-// The piece on b completes a second after a machine of the other has died.
-func TestKnownAJobTakesTheNodesOfAWorkflowThatIsAboutToBeRequeued(t *testing.T) {
-	s := machines(t)
-	s.send(0, ranked(5, job("w", "ann", 20, on("a", 1), on("b", 4))))
-	s.send(3, job("low", "cy", day, on("b", 1)))
-	end := s.wantAt(10, "w", running).Start - s.Zero().Seconds() + 20
-	node := s.get("w").Summary.Nodes[0]
-	s.At(end-1, func() { s.silence(trace.Die, node, 0) })
-	s.RunUntil(40)
-	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
-	s.RunUntil(58)
-	knownbug.Expect(t, "E83", s.passed("w", "low"))
-}
-
-// The cluster keeps one node idle for the piece, which loses four.
+// The cluster keeps two nodes idle for the piece, which loses four.
 func TestKnownNodesThatFailTogetherAreNotReplacedInTime(t *testing.T) {
-	s := newStage(t, 64, sim.Options{})
-	s.send(0, job("w", "wendy", 5*hour, outliving(trace.Replace, "a", 32)))
-	for i := range 32 {
-		s.send(minute, job(fmt.Sprint("small", i), "sam", 2*hour, on("a", 1)))
-	}
-	for _, node := range expandList(t, s.wantAt(100, "w", running).Nodes[0])[1:5] {
-		s.Inject(nodeDown(node, day))
-	}
+	s := losesNodesOnAFullCluster(t, 64, 4)
 	s.RunUntil(100 + 21*minute)
 	state := s.get("w").Summary.State
 	knownbug.Expect(t, "E84", errorIf(state != running, "the wait has cost it its attempt, and it is %v", state))
@@ -173,20 +114,6 @@ func TestKnownAWorkflowPassesOneWhoseJointStartIsBeyondItsListedGaps(t *testing.
 	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
 	s.RunUntil(9000)
 	knownbug.Expect(t, "E116", s.passed("first", "later"))
-}
-
-// The crowd waits for the nodes with GPUs, so only the hold keeps the higher job off the others.
-func TestKnownAHoldDoesNotYieldToAHigherJobDeepInTheQueue(t *testing.T) {
-	s := withGPUs(t, 4, 4, "")
-	s.send(0, job("busy", "zed", day, onGPUs(4)))
-	s.send(1, from(200, job("w", "bob", 10*hour, on("a", 4), on("b", 4))))
-	s.wantAt(4, "w", tuttiv1.State_STATE_PROMISED)
-	for i := range 520 {
-		s.send(5, ranked(9, job(fmt.Sprint("crowd", i), "zed", hour, onGPUs(4))))
-	}
-	s.send(10, ranked(5, job("high", "ann", hour, on("a", 4))))
-	s.RunUntil(210)
-	knownbug.Expect(t, "E117", s.passed("high", "w"))
 }
 
 // stageClock is a stage's time as a slurmsim.Clock.

@@ -241,8 +241,8 @@ func TestAWideRunKeepsANodeAtHandOnAFullCluster(t *testing.T) {
 	if got := r.replacements(); len(got) != 1 || got[0].Start > 101 {
 		t.Errorf("its replacements are %+v", got)
 	}
-	r.wantStart("long47", 5, 6)
-	r.wantStart("long48", 4005, 4006)
+	r.wantStart("long45", 5, 6)
+	r.wantStart("long46", 4005, 4006)
 }
 
 func TestANarrowRunKeepsOneToo(t *testing.T) {

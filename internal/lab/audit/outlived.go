@@ -245,11 +245,11 @@ func (j *job) passed(run *record.Run) float64 {
 
 // standingBy bounds the nodes that a cluster keeps idle at some time, for running jobs that replace their lost ones.
 func (h *history) standingBy(line *timeline, now float64) int {
-	const among, from, each, neighbours, neighbourEach = 64, 8, 512, 3, 128
-	nodes, large := 0, 0
+	const among, from, each, together, share = 64, 8, 512, 4, 25
+	nodes, large, most := 0, 0, 0
 	for _, kind := range h.kinds[line.cluster] {
 		if kind.Nodes >= among {
-			large++
+			large, most = large+1, most+min(together, int(kind.Nodes)/share)
 		}
 	}
 	for _, s := range line.runs.at(now) {
@@ -260,7 +260,7 @@ func (h *history) standingBy(line *timeline, now float64) int {
 	if large == 0 {
 		return 0
 	}
-	return min(nodes/from, large) + min(nodes/neighbourEach, neighbours*max(large-1, 0)+max(neighbours, nodes/each))
+	return min(nodes/from, most+max(0, 1+nodes/each-together))
 }
 
 // dropped reports whether a run's piece may have gone on without it by some time.

@@ -269,6 +269,7 @@ func (b *book) save(h *hold) { b.env.Put(h.key(), h.Row) }
 func (b *book) delete(h *hold) {
 	h.unreported = false
 	b.link.Untie(h.id)
+	b.timers.Stop(&h.hearing)
 	delete(b.holds, h.id)
 	b.env.Delete(h.key())
 }

@@ -70,7 +70,7 @@ func (d *dispatcher) inFlight(now core.Time) int {
 
 // dispatch launches as many of the starts as may go now, and returns the rest.
 func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
-	if c.planner.AwaitsTrial() {
+	if c.times.spreading || c.planner.AwaitsTrial() {
 		return starts
 	}
 	c.dispatcher.inFlight(c.env.Now())

@@ -300,6 +300,9 @@ func (b *book) Forget(m *wire.Forget) {
 			b.fleet.ScriptEnded(run.ID, b.env.Now())
 			b.fleet.Forget(run.ID)
 		}
+		if h.hearing.Pending() && !h.partnersInDoubt {
+			b.unpresume(h)
+		}
 		b.delete(h)
 	}
 }

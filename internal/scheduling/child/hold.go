@@ -38,7 +38,7 @@ type hold struct {
 	planner.Hold
 	id uplink.Attempt
 
-	lapse, arm, fallbackEnd timers.Timer
+	lapse, arm, fallbackEnd, hearing timers.Timer
 
 	// inLine is its place among those that are due to be armed, or nil.
 	inLine *list.Element

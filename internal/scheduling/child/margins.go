@@ -32,6 +32,8 @@ type timekeeper struct {
 	// lastTimed has, by class, the jobs of the latest prolog and the latest epilog.
 	lastTimed map[int][2]uint64
 	sweep     timers.Timer
+	// spreading is set while only some of the queue has the present margins. No job starts meanwhile, since it could pass a higher one that is like it.
+	spreading bool
 }
 
 var leadsKey = core.NumberKey(tableLeads)
@@ -183,6 +185,7 @@ func (k *timekeeper) redescribeQueue(pages, parts []uint64) {
 			}
 		}
 		k.redescribeJobs(pages[:min(len(pages), pagesInBatch)])
+		k.spreading = len(pages) > pagesInBatch || some < len(parts)
 		k.planner.Replan()
 		if pages, parts = pages[min(len(pages), pagesInBatch):], append(parts[some:], later...); len(pages)+len(parts) > 0 {
 			k.after(&k.sweep, dispatchPause, func() { k.redescribeQueue(pages, parts) })

@@ -16,15 +16,15 @@ import (
 	"tutti/internal/scheduling/planner"
 )
 
-// A lot of at least standbyAmong nodes keeps one idle once runs that replace their lost nodes have standbyFrom
-// of it. It keeps one more for each standbyEach or, since a node's neighbours may fail with it, for each
-// neighbourEach up to that many. journal/outliving-a-node.md has what that gains and costs.
+// A lot of at least standbyAmong nodes keeps one idle for each standbyFrom that runs which replace their lost nodes have
+// of it, up to as many as may fail together, and to one in standbyShare of its own. Or it keeps one, and another
+// for each standbyEach, if that is more. journal/outliving-a-node.md has what that gains and costs.
 const (
-	standbyAmong  = 64
-	standbyFrom   = 8
-	standbyEach   = 512
-	neighbours    = 3
-	neighbourEach = 128
+	standbyAmong = 64
+	standbyFrom  = 8
+	standbyEach  = 512
+	standbyShare = 25
+	failTogether = 4
 )
 
 // recountPause is the least time between two counts of those runs.
@@ -114,7 +114,7 @@ func (m *mender) count(p *planner.Planner, now core.Time) {
 	}
 	for lot, n := range wanted {
 		if nodes[lot] >= standbyFrom && p.Capacity()[lot] >= standbyAmong {
-			n += 1 + max(nodes[lot]/standbyEach, min(nodes[lot]/neighbourEach, neighbours))
+			n += max(1+nodes[lot]/standbyEach, min(nodes[lot]/standbyFrom, failTogether, p.Capacity()[lot]/standbyShare))
 		}
 		if n > 0 {
 			take := make([]int32, m.lots)

@@ -3,6 +3,7 @@ package child
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -39,13 +40,30 @@ func (b *book) keepPlace(h *hold) {
 }
 
 // yieldsInDoubt leaves out the workflows that have no second start.
-func (h *hold) yieldsInDoubt() bool {
+func (b *book) yieldsInDoubt(h *hold) bool {
 	timedOut := slices.ContainsFunc(h.runs, func(run *fleet.Run) bool {
 		return run.Status.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !run.HadItsTime()
 	})
 	// A machine that dies just before the limit is missed only after it.
 	unheard := h.anyRun(func(s *wire.RunStatus) bool { return s.GetSilence() != nil || timedOut && s.GetEnded() == 0 })
-	return (unheard || h.partnersInDoubt) && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+	partners := h.partnersInDoubt || b.env.Now() < b.partnersHeardBy(h)
+	return (unheard || partners) && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+}
+
+// silenceLag is how long it takes to hear that a machine of another cluster has fallen silent.
+const silenceLag = 3500 * time.Millisecond
+
+// partnersHeardBy returns when the cluster will know of any machine that the attempt had lost elsewhere, by the time that a piece completed here.
+func (b *book) partnersHeardBy(h *hold) (at core.Time) {
+	if part := h.Row.Part; int(part.AllPieces) <= len(part.Pieces) || b.env.Faultless() {
+		return 0
+	}
+	for _, run := range h.runs {
+		if s := run.Status; s.GetEnded() != 0 && s.Outcome == wire.Outcome_OUTCOME_COMPLETED {
+			at = max(at, core.Time(s.Ended).Add(silenceLag))
+		}
+	}
+	return at
 }
 
 func (h *hold) mayRetry(outcome wire.Outcome) bool {
@@ -72,8 +90,19 @@ func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
 		b.refundRest(h)
 		b.planner.Requeue(&h.Hold)
 		b.link.Requeued()
+		h.presumed = false
 	}
-	h.placeSettled = h.placeSettled || outcome != wire.Outcome_OUTCOME_TIMEOUT
+	if h.placeSettled = h.placeSettled || outcome != wire.Outcome_OUTCOME_TIMEOUT; h.placeSettled {
+		b.unpresume(h)
+	}
+}
+
+// unpresume follows a verdict. The parent names a part that is to run again.
+func (b *book) unpresume(h *hold) {
+	if b.timers.Stop(&h.hearing); h.presumed {
+		h.presumed = false
+		b.planner.Unpresume(h.id.Job)
+	}
 }
 
 // refundRest counts the runs only for the time that they have had. Their part is about to count in
@@ -98,7 +127,10 @@ func (b *book) Partners(m *wire.Partners) {
 
 // presume queues the part while the attempt gives up nodes in doubt, and takes it out again after that.
 func (b *book) presume(h *hold) {
-	inDoubt := h.yieldsInDoubt()
+	if heard := b.partnersHeardBy(h); heard > b.env.Now() {
+		b.timers.Set(&h.hearing, heard, func() { b.keepPlace(h) })
+	}
+	inDoubt := b.yieldsInDoubt(h)
 	if h.placeSettled || inDoubt == h.presumed {
 		return
 	}
@@ -117,7 +149,7 @@ func (b *book) presumeAfresh() {
 	for _, id := range slices.SortedFunc(maps.Keys(b.holds), uplink.Attempt.Compare) {
 		h := b.holds[id]
 		h.partnersInDoubt = false
-		h.presumed = h.presumed && h.yieldsInDoubt()
+		h.presumed = h.presumed && b.yieldsInDoubt(h)
 		if h.presumed && !h.placeSettled {
 			b.planner.Presume(&h.Hold)
 		}

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -113,10 +111,10 @@ func TestAWindowDropsNoHoldThatAChainOfMovesKeeps(t *testing.T) {
 	}
 }
 
-func TestKnownAWindowDropsAHoldThatTwoChainsOfMovesWouldKeep(t *testing.T) {
-	var wrong error
-	if !keepsAChainOfHolds(t, 2) {
-		wrong = errors.New("one has lost its start")
+func TestAWindowDropsNoHoldThatSeveralChainsOfMovesKeep(t *testing.T) {
+	for _, nodes := range []int{2, 3, 4} {
+		if !keepsAChainOfHolds(t, nodes) {
+			t.Errorf("with %d chains, one has lost its start", nodes)
+		}
 	}
-	knownbug.Expect(t, "a promise that another layout would keep", wrong)
 }

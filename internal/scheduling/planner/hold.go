@@ -38,6 +38,8 @@ type Hold struct {
 	roomAt int64
 	// foundBySurvey is set from a survey's nudge until the next quote from the background.
 	foundBySurvey bool
+	// ousted is set while it is listed as such.
+	ousted bool
 	// nextLook is when it is next considered whom it must evict.
 	nextLook core.Time
 	// slot is its index in the list of placed holds, or of armed ones.
@@ -62,8 +64,7 @@ type holds struct {
 	rousing   rousing
 	deep      deepMoves
 	reruns    []*rerun
-	// ousted has the first of those that upkeep has given other lots since the last pass.
-	ousted []*Hold
+	ousted    ousted
 	// relaid is set from when room has been made, until the spares have followed.
 	relaid bool
 	// scratch is memory that coverShortfalls reuses.

@@ -15,12 +15,14 @@ import (
 const (
 	// mostRelaid bounds the holds that one pass lays down again for that.
 	mostRelaid = 512
+	// mostReruns bounds the lost jobs for which one pass plans the front of the queue.
+	mostReruns = 8
 	// roomRetry is the least time between two tries for one hold or job.
 	roomRetry = time.Second
 )
 
 // makeRoom moves holds until the base has room for some needs over a span's time, and returns that room or nil.
-func (p *Planner) makeRoom(own Span, needs []plan.Need, budget *int) []int32 {
+func (p *Planner) makeRoom(own Span, needs []plan.Need, moved func(*Hold), budget *int) []int32 {
 	var fallbacks []Span
 	for _, f := range p.holds.fallbacks {
 		fallbacks = append(fallbacks, f.spans...)
@@ -34,7 +36,7 @@ func (p *Planner) makeRoom(own Span, needs []plan.Need, budget *int) []int32 {
 			break
 		}
 		own.Take = takeFrom(needs, wanted)
-		p.moveAside(own, budget)
+		p.moveAside(own, moved, budget)
 		if left := unclaimed(p.base, own); !within(own.Take, left) {
 			for lot, n := range own.Take {
 				if n > left[lot] {
@@ -60,14 +62,14 @@ func unclaimed(line *plan.Timeline, s Span) []int32 {
 }
 
 // moveAside gives other lots to the holds that are in a span's way, if they can have any.
-func (p *Planner) moveAside(own Span, budget *int) {
+func (p *Planner) moveAside(own Span, moved func(*Hold), budget *int) {
 	own.reserve(p.base)
 	defer own.release(p.base)
 	*budget--
 	for _, h := range p.holds.placed {
 		if *budget > 0 && h.Row.Fallback == nil && slices.ContainsFunc(h.spans, func(s Span) bool { return p.clash(s, own) }) {
 			*budget--
-			if p.setSpans(h, nil); !p.refit(h, nil, p.host.SaveHold, p.anyNodes) {
+			if p.setSpans(h, nil); !p.refit(h, nil, moved, p.anyNodes) {
 				p.laySpans(h)
 			}
 		}
@@ -107,9 +109,9 @@ func (p *Planner) makeRoomForShort(short, stuck []*Hold, now int64) {
 			continue
 		}
 		p.setSpans(h, nil)
-		if take := p.makeRoom(own, p.anyNodes(h, nil), &budget); take != nil {
+		if take := p.makeRoom(own, p.anyNodes(h, nil), p.saveOusted, &budget); take != nil {
 			h.Row.Committed.Take = take
-			p.host.SaveHold(h)
+			p.saveOusted(h)
 		}
 		p.laySpans(h)
 	}
@@ -135,7 +137,7 @@ func (p *Planner) ExpectRerun(job uint64, from core.Time, entry func() *Entry) {
 // makeRoomForReruns lets those start now that only the holds' choice of lots keeps waiting.
 func (p *Planner) makeRoomForReruns(now int64) {
 	p.holds.reruns = slices.DeleteFunc(p.holds.reruns, func(r *rerun) bool { return now >= r.until })
-	budget, tries := mostRelaid, mostReconsidered
+	budget, tries := mostRelaid, mostReruns
 	for _, r := range p.holds.reruns {
 		e := r.entry()
 		if e == nil || !p.waitsForHolds(e, now) {
@@ -145,7 +147,7 @@ func (p *Planner) makeRoomForReruns(now int64) {
 			r.roomAt, tries = now+int64(roomRetry), tries-1
 			if higher, reached := p.reservedBefore(e, now); reached {
 				swap(p.base, nil, higher)
-				p.makeRoom(Span{Job: e.ID, From: now, Until: now + e.Length + int64(keepFor)}, p.lots.Needs(e.Needs), &budget)
+				p.makeRoom(Span{Job: e.ID, From: now, Until: now + e.Length + int64(keepFor)}, p.lots.Needs(e.Needs), p.host.SaveHold, &budget)
 				swap(p.base, higher, nil)
 			}
 		}

@@ -158,10 +158,7 @@ func (s *survey) yieldingTo(w waiter) overlooked {
 	if w.part.spec.Evicts && s.planned < frontDepth {
 		return overlooked{victims: s.evictable}
 	}
-	if s.planned < mostDisplacers {
-		return overlooked{spans: s.lowerThan(w.clout)}
-	}
-	return overlooked{}
+	return overlooked{spans: s.lowerThan(w.clout)}
 }
 
 func (s *survey) visitHeld(w waiter) {

@@ -80,10 +80,11 @@ type Planner struct {
 	// endings is by workflow.
 	endings map[uint64]*ending
 
-	pace     pace
-	trial    trial
-	sampler  sampler
-	surveyor surveyor
+	pace      pace
+	trial     trial
+	deepTrial deepTrial
+	sampler   sampler
+	surveyor  surveyor
 }
 
 // New returns the planner of a cluster that has no nodes up yet. It does not use env
@@ -137,6 +138,7 @@ func (p *Planner) PlanIfDue(now core.Time) {
 	p.passIfDue(now)
 	p.reviewTenants()
 	p.quoteDeepMoves()
+	p.tryDeepIfDue(now)
 	p.surveyIfDue(now)
 }
 

@@ -32,9 +32,8 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	var left []*Hold
 	shifts, save := mostShifts, changed
 	changed = func(h *Hold) {
-		if save(h); len(p.holds.ousted) < mostReconsidered {
-			p.holds.ousted = append(p.holds.ousted, h)
-		}
+		save(h)
+		p.oust(h)
 	}
 	for _, h := range touched {
 		if !p.refit(h, down, changed, p.anyNodes) && !p.shiftFor(h, holds, down, changed, &shifts) {
@@ -45,6 +44,8 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	left = slices.DeleteFunc(left, func(h *Hold) bool {
 		return len(p.capacity) > 1 && p.shiftAlong(h, holds, map[*Hold]bool{}, down, changed, &shifts)
 	})
+	shifts = mostShifts
+	left = slices.DeleteFunc(left, func(h *Hold) bool { return len(p.capacity) > 1 && p.searchLayout(h, holds, down, changed, &shifts) })
 	for _, h := range append(left, p.refitOverVictims(uncleared, down, changed)...) {
 		lost(h)
 	}

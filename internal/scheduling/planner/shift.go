@@ -1,27 +1,39 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/plan"
 )
 
-// mostReconsidered bounds the moved holds for which one pass plans the front of the queue.
-const mostReconsidered = 8
+// Holds that are given other lots for a booking, for upkeep or for a short hold take the first that they find.
+// Each then chooses again with regard to the queue, and no job starts until they have.
+type ousted struct {
+	holds []*Hold
+	// Jobs wait for them until a time at most, which is zero once all that can have chosen.
+	awaitedUntil core.Time
+}
+
+// oust follows such a move.
+func (p *Planner) oust(h *Hold) {
+	o := &p.holds.ousted
+	if o.awaitedUntil = cmp.Or(o.awaitedUntil, p.env.Now().Add(longestPutOff)); !h.ousted {
+		h.ousted, o.holds = true, append(o.holds, h)
+	}
+}
+
+func (p *Planner) saveOusted(h *Hold) {
+	p.host.SaveHold(h)
+	p.oust(h)
+	p.Replan()
+}
 
 // shiftForBookings moves holds to other kinds of node, where that gives an accepted booking its start back.
-// Those, and the ones that upkeep has moved, then choose again with regard to the queue.
+// All that have been ousted then choose again.
 func (p *Planner) shiftForBookings(now core.Time) {
 	var kept []Span
-	moved := slices.DeleteFunc(p.holds.ousted, func(h *Hold) bool {
-		return h.part == nil || h.part.isTenant() || h.Row.Part.Evicts || h.Row.Fallback != nil
-	})
-	p.holds.ousted = nil
-	note := func(h *Hold) {
-		p.host.SaveHold(h)
-		moved = append(moved, h)
-	}
 	shifts := mostShifts
 	for _, pt := range p.parts.bookings {
 		from := max(int64(now), pt.NotBefore)
@@ -34,19 +46,44 @@ func (p *Planner) shiftForBookings(now core.Time) {
 			own.reserve(p.base)
 			return own.Take != nil
 		}
-		if !lay() && !p.shiftAround(own, lay, p.holds.placed, down, note, &shifts) {
+		if !lay() && !p.shiftAround(own, lay, p.holds.placed, down, p.saveOusted, &shifts) {
 			own.release(p.base)
 			continue
 		}
 		kept = append(kept, own)
 	}
-	for _, h := range moved[:min(len(moved), mostReconsidered)] {
-		p.spareWaiters(h, kept, int64(now))
-	}
-	if len(moved) > 0 {
+	if len(p.holds.ousted.holds) > 0 {
+		p.reconsiderOusted(kept, int64(now))
 		p.refitFallbacks(make([]int32, len(p.capacity)), p.host.SaveHold)
 	}
 	swap(p.base, kept, nil)
+}
+
+// reconsiderOusted leaves to later passes those that the batch has no time for, and those that the parent is deciding on.
+// A tenant keeps to its reservation's room.
+func (p *Planner) reconsiderOusted(booked []Span, now int64) {
+	o, late := &p.holds.ousted, false
+	p.NextStage()
+	defer p.NextStage()
+	o.holds = slices.DeleteFunc(o.holds, func(h *Hold) bool {
+		switch {
+		case h.part == nil || h.part.isTenant() || len(h.part.family.lots) == 1:
+		case len(h.Claims()) > 1:
+			return false
+		case !p.MayStep():
+			late = true
+			return false
+		default:
+			p.spareWaiters(h, booked, now)
+		}
+		h.ousted = false
+		return true
+	})
+	if late {
+		p.Replan()
+	} else {
+		o.awaitedUntil = 0
+	}
 }
 
 // spareWaiters gives a hold the kinds of node that leave the most of the queue, from its head on, what it would have without that hold.
@@ -62,6 +99,11 @@ func (p *Planner) spareWaiters(h *Hold, booked []Span, now int64) {
 	s.beginPlan(p, now)
 	line, best := &s.line.Timeline, own.Take
 	swap(line, nil, booked)
+	for _, f := range p.holds.fallbacks {
+		if f.hold == h {
+			swap(line, f.spans, nil)
+		}
+	}
 	s.eachInFront(func(w waiter) {
 		if slices.ContainsFunc(booked, func(b Span) bool { return b.Job == w.ID }) {
 			return

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Only the first mostDisplacers entries of the queue displace holds. The rest do as they move up.
+	// A pass waits for the trial of only the first mostDisplacers entries of the queue. The rest have a deep one.
 	mostDisplacers = 512
 	// If their breadths add up to over quickTrial, a batch has no time for their trial.
 	quickTrial = 4096
@@ -66,8 +66,8 @@ type plaintiff struct {
 type verdict struct {
 	obstacle
 	from int64
-	// clout is that of the entry which needs the nodes.
-	clout int64
+	// winner needs the nodes.
+	winner waiter
 }
 
 func plaintiffOf(w waiter, now int64) plaintiff {
@@ -100,14 +100,13 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	if p.index.topPriority() <= p.holds.floor {
 		return
 	}
-	if breadth := t.open(p, int64(now)); breadth <= quickTrial {
+	breadth := t.open(p, int64(now))
+	if p.deepTrial.wanted = len(t.plaintiffs) == mostDisplacers; breadth <= quickTrial {
 		t.judge()
 		p.enforce(t.verdicts)
 		return
 	}
-	t.line.Detach()
-	t.bare.Detach()
-	t.busy, t.takes = true, maps.Clone(t.takes)
+	t.detach()
 	p.env.Background(t.judge, func() {
 		p.enforce(t.verdicts)
 		if t.starting == waitForVerdict {
@@ -120,14 +119,25 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	})
 }
 
-// open lists the plaintiffs, and adds up their breadths.
-func (t *trial) open(p *Planner, now int64) (breadth int) {
+// detach readies a trial for the background.
+func (t *trial) detach() {
+	t.line.Detach()
+	t.bare.Detach()
+	t.busy, t.takes = true, maps.Clone(t.takes)
+}
+
+func (t *trial) begin(p *Planner, now int64) {
 	t.beginPlan(p, now)
 	for _, s := range p.awaitingVictims(nil) { // The line has those nodes twice.
 		t.line.Release(s.From, s.Until, s.Take)
 	}
 	t.bare.Borrow(p.running, now)
 	t.plaintiffs, t.verdicts = t.plaintiffs[:0], t.verdicts[:0]
+}
+
+// open lists the first plaintiffs, and adds up their breadths.
+func (t *trial) open(p *Planner, now int64) (breadth int) {
+	t.begin(p, now)
 	for e := t.next(); e != nil && t.outranks(e.Priority) && len(t.plaintiffs) < mostDisplacers; e = t.next() {
 		if !e.Held {
 			t.plaintiffs, breadth = append(t.plaintiffs, plaintiffOf(t.waiter(), now)), breadth+e.family.breadth()
@@ -174,7 +184,7 @@ func (t *trial) hear(pl plaintiff) {
 		}
 	}
 	for _, o := range way {
-		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt, pl.clout})
+		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt, pl.waiter})
 		for _, s := range o.spans {
 			t.line.Release(s.From, s.Until, s.Take)
 		}
@@ -184,16 +194,17 @@ func (t *trial) hear(pl plaintiff) {
 	swap(&t.bare.Timeline, nil, append(more, reserved))
 }
 
-// enforce spares a hold that has changed since the trial opened, or is being decided on. Another trial follows either.
+// enforce spares a hold that is being decided on, or if it or the winner has changed since the trial opened. Another trial follows each.
 func (p *Planner) enforce(verdicts []verdict) {
 	now := int64(p.env.Now())
 	for _, v := range verdicts {
 		switch row := v.hold.Row; {
 		case row.Part.Priority != v.priority && v.hold.firmness() != v.priority, v.kind == claimed && (row.Tentative != nil || row.Committed != v.claim):
+		case !v.winner.Queued() || v.winner.Held || v.winner.From != v.winner.from || v.winner.Priority < v.winner.clout:
 		case v.from > now && v.spans[0].From > v.from:
 			p.replanIn(time.Duration(v.from - now))
 		default:
-			p.clearAway(&v.obstacle, v.clout)
+			p.clearAway(&v.obstacle, v.winner.clout)
 		}
 	}
 }

@@ -97,6 +97,7 @@ func (p *pass) visitJob(e *Entry) (v visit) {
 // visitPart sees to a part's turn, and reserves it at its joint start.
 func (p *pass) visitPart(pt *part) visit {
 	var own []Span
+	p.slips = p.slips || pt.presumed
 	p.lifted = p.yieldingTo(pt)
 	p.over(p.lifted, func() {
 		if pt.hold != nil {
