@@ -3,22 +3,69 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 )
 
+// longestPause bounds that between tries of a change that has met another.
+const longestPause = time.Second
+
+// setAfter tries until no other change is in its way.
+func (c *Client) setAfter(ctx context.Context, s *scheduler, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
+	for began := time.Now(); ; {
+		job, err := c.tryAfter(ctx, s, proto.CloneOf(request))
+		if !errors.Is(err, errRival) {
+			return job, err
+		}
+		if sleep(ctx, rand.N(min(1+time.Since(began), longestPause))); ctx.Err() != nil {
+			return nil, &Error{Kind: ErrUnavailable, Code: connect.CodeUnavailable, Message: err.Error()}
+		}
+	}
+}
+
+var errRival = errors.New("another change of dependencies is in the way of this one, so nothing was changed")
+
+// tryAfter proposes new dependencies, looks for a circle, and then makes them.
+func (c *Client) tryAfter(ctx context.Context, s *scheduler, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
+	proposed, err := call(ctx, s, reads, api.Update, &tuttiv1.UpdateRequest{Id: request.Id, Propose: request.After})
+	if err != nil {
+		return nil, err
+	}
+	request.Proposal = proposed.Proposal
+	if err = c.checkCircle(ctx, request, true); err == nil {
+		response, err := call(ctx, s, writes, api.Update, request)
+		if failure, ok := errors.AsType[*Error](err); ok && strings.Contains(failure.Message, jobspec.ProposalLapsed) {
+			return nil, errRival
+		}
+		return response.GetJob(), err
+	}
+	last, stop := outlast(ctx)
+	defer stop()
+	_, _ = call(last, s, reads, api.Update, &tuttiv1.UpdateRequest{Id: request.Id, Proposal: request.Proposal}) // It would lapse anyway.
+	if refusedAs(err, connect.CodeInvalidArgument) {
+		return nil, cmp.Or(c.checkCircle(ctx, request, false), errRival)
+	}
+	return nil, err
+}
+
 // checkCircle refuses dependencies by which a job would wait for itself. No one scheduler sees all of such a circle.
-func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.Dependency) error {
+func (c *Client) checkCircle(ctx context.Context, request *tuttiv1.UpdateRequest, withProposals bool) error {
+	id, after := request.Id, request.After.After
 	own, err := c.Peek(ctx, id)
 	if err != nil {
 		return err
 	}
-	walk := circleWalk{Client: c, own: map[uint64]bool{}, seen: map[stop]bool{{}: true}, namesakes: map[uint64]bool{}}
+	walk := circleWalk{Client: c, withProposals: withProposals, own: map[uint64]bool{}, seen: map[stop]bool{{}: true}, namesakes: map[uint64]bool{}}
 	walk.own[id], walk.own[own.Summary.ArrayId] = true, true
 	if own.Summary.ArrayId == id {
 		for _, task := range tasksOf(id, own.Spec.GetArray()) {
@@ -60,6 +107,7 @@ type stop struct {
 // A circleWalk follows unmet dependencies, a level in each call.
 type circleWalk struct {
 	*Client
+	withProposals bool
 	// own has what cannot end before the job that is being changed has started.
 	own  map[uint64]bool
 	seen map[stop]bool
@@ -91,6 +139,11 @@ func (w *circleWalk) step(ctx context.Context) error {
 		} else if !s.gate {
 			for _, task := range tasksOf(s.id, job.GetArray()) {
 				w.visit(stop{id: task})
+			}
+		}
+		for _, id := range job.GetProposed() {
+			if w.withProposals {
+				w.visit(stop{id: id})
 			}
 		}
 		for _, d := range job.GetUnmet() {

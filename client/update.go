@@ -17,11 +17,10 @@ import (
 // effect once, and so do Drain and Maintain.
 func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
 	s, err := c.forJob(ctx, request.GetId())
-	if after := request.GetAfter().GetAfter(); err == nil && len(after) > 0 {
-		err = c.checkCircle(ctx, request.Id, after)
-	}
 	if err != nil {
 		return nil, err
+	} else if len(request.GetAfter().GetAfter()) > 0 {
+		return c.setAfter(ctx, s, keyed(request))
 	}
 	response, err := call(ctx, s, writes, api.Update, keyed(request))
 	return response.GetJob(), err

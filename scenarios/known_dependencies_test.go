@@ -59,30 +59,6 @@ func TestKnownADependencyCannotNameATaskOfAnExpiredArray(t *testing.T) {
 	knownbug.Expect(t, "F139", err)
 }
 
-func TestKnownTwoChangesAtOnceCloseACircle(t *testing.T) {
-	s := newStage(t, 4, sim.Options{}, held(job("x", "ann", 1, on("a", 1))), held(job("y", "ann", 1, on("b", 1))))
-	s.RunUntil(1)
-	x, y := s.Number("x"), s.Number("y")
-	var c *client.Client
-	follow := func(id, other uint64) error {
-		after := []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: other}}
-		_, err := c.Update(t.Context(), &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}})
-		return err
-	}
-	// The second change is made while the first is on its way.
-	second := sync.OnceValue(func() error { return follow(y, x) })
-	c = s.handOver(func(request proto.Message) {
-		if update, ok := request.(*tuttiv1.UpdateRequest); ok && update.Id == x {
-			_ = second() // Its result is read below.
-		}
-	})
-	var wrong error
-	if follow(x, y) == nil && second() == nil {
-		wrong = fmt.Errorf("jobs %d and %d were made to wait for each other", x, y)
-	}
-	knownbug.Expect(t, "E42", wrong)
-}
-
 func TestKnownAJobStartsThoughItIsNamedInTheCancelThatFreesItsNodes(t *testing.T) {
 	s := entangled(t)
 	s.changeAll(&tuttiv1.ChangeRequest{Cancel: true}, func(group int, request *tuttiv1.ChangeRequest) error {

@@ -9,7 +9,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/frontend/sbatch"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // updateJobs is scontrol update. A job's new Dependency and TimeLimit take effect together.
@@ -49,45 +48,17 @@ func (c *command) setAfter(ctx context.Context, ids []uint64, text string, chang
 	}
 	_, err = client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 		request := &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}}
-		if array, err := c.addToTasks(ctx, id, change); err != nil {
-			return nil, updateError(id, err)
-		} else if change.amount != 0 && !array {
+		if change.amount != 0 {
 			limit, err := change.limitFor(ctx, c.Client, id)
 			if err != nil {
 				return nil, updateError(id, err)
 			}
-			request.Limit = &limit
+			if request.AddToLimit = change.sign * change.amount.Seconds(); change.sign == 0 {
+				request.Limit = &limit
+			}
 		}
 		job, err := c.Update(ctx, request)
 		return job, updateError(id, err)
 	}, ids)
 	return err
-}
-
-// addToTasks makes a change with a sign to each queued task of an array, and reports whether the job is one. Its tasks
-// have limits of their own, but wait together. So the limits go first, and no task starts with its old one.
-func (c *command) addToTasks(ctx context.Context, id uint64, change limitChange) (array bool, _ error) {
-	if change.sign == 0 {
-		return false, nil
-	}
-	tasks, err := c.List(ctx, client.Filter{IDs: []uint64{id}, SkipEstimates: true})
-	byLimit := map[float64][]uint64{}
-	for _, task := range tasks {
-		if task.ArrayId != id || !jobspec.IsTask(task) {
-			continue
-		}
-		if array = true; task.State == tuttiv1.State_STATE_PENDING || task.State == tuttiv1.State_STATE_WAITING {
-			limit := task.Limit + change.sign*change.amount.Seconds()
-			byLimit[limit] = append(byLimit[limit], task.Id)
-		}
-	}
-	if array && err == nil {
-		_, err = change.limitFor(ctx, c.Client, id) // It refuses pieces whose limits differ.
-	}
-	for limit, ids := range byLimit {
-		if err == nil {
-			err = c.Change(ctx, patience, &tuttiv1.ChangeRequest{Ids: ids, Limit: &limit}).Err()
-		}
-	}
-	return array, err
 }

@@ -13,6 +13,9 @@ import (
 // PreparedLife is how long a prepared change waits for its second round.
 const PreparedLife = 15 * time.Second
 
+// ProposalLapsed is the refusal of new dependencies whose proposal no longer stands.
+const ProposalLapsed = "the proposal has lapsed, so nothing was changed: propose it again"
+
 // CheckChange refuses a request that makes no sense, whatever jobs it names.
 func CheckChange(r *tuttiv1.ChangeRequest) error {
 	var fault string

@@ -47,7 +47,11 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 	q := &inquiry{call: call, found: make(map[uint64]*finding, len(ids))}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	facts, waits := make(map[uint64]Facts, len(ids)), map[uint64]*rows.Ticket{}
+	proposed := map[uint64][]uint64{}
 	for _, id := range ids {
+		if p, ok := l.sweeps.proposals[id]; ok {
+			proposed[id] = p.jobs
+		}
 		if a := l.arrays[id]; a != nil {
 			waits[id] = &rows.Ticket{After: slices.Clone(a.row.After)}
 		} else if job, ok := l.host.Live(id); ok && !jobspec.Finished(job.State) {
@@ -71,7 +75,7 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 		response := q.response(ids)
 		response.Expired = expired
 		for _, job := range response.Jobs {
-			job.Unmet, job.ArrayId = waits[job.Id].GetAfter(), waits[job.Id].GetArray()
+			job.Unmet, job.ArrayId, job.Proposed = waits[job.Id].GetAfter(), waits[job.Id].GetArray(), proposed[job.Id]
 		}
 		if err != nil || proto.Size(response) > maxDetails {
 			return nil, connect.NewError(connect.CodeResourceExhausted, errTooLong.Error())

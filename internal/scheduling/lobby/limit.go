@@ -1,6 +1,8 @@
 package lobby
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -10,20 +12,26 @@ import (
 
 // checkLimit refuses a new limit if all the jobs are placed. The plan counts on their limits, so those stay.
 func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
-	if request.Limit == nil {
+	switch adds := request.AddToLimit != 0; {
+	case adds && (request.Limit != nil || request.After == nil):
+		return connect.NewError(connect.CodeInvalidArgument, "add_to_limit goes with after, in place of a limit")
+	case adds:
+	case request.Limit == nil:
 		return nil
-	}
-	if err := jobspec.CheckLimit(*request.Limit, l.site.Policy.MaxLimit); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	default:
+		if err := l.inRange(*request.Limit); err != nil {
+			return err
+		}
 	}
 	placed, why := 0, "is starting, running or finished, so it is "+jobspec.TooLateForLimit+"; an admin may lengthen that of a running job"
 	for _, id := range ids {
 		job, live := l.host.Live(id)
-		if err := jobspec.OverCap(l.site, &tuttiv1.JobSpec{User: job.User, Account: job.Account, Limit: *request.Limit}); live && err != nil {
+		limit := *cmp.Or(request.Limit, &job.Limit) + request.AddToLimit
+		if err := cmp.Or(l.inRange(limit), jobspec.OverCap(l.site, &tuttiv1.JobSpec{User: job.User, Account: job.Account, Limit: limit})); live && err != nil {
 			return err
 		}
 		if l.MayLast != nil && !job.Placed {
-			if err := l.MayLast(id, *request.Limit); err != nil {
+			if err := l.MayLast(id, limit); err != nil {
 				return err
 			}
 		}
@@ -39,6 +47,13 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	}
 	if placed == len(ids) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d %s", request.Id, why)
+	}
+	return nil
+}
+
+func (l *Lobby) inRange(limit float64) error {
+	if err := jobspec.CheckLimit(limit, l.site.Policy.MaxLimit); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return nil
 }

@@ -47,6 +47,8 @@ type sweeps struct {
 	slicing bool
 	// parent is pending while the parent is midway through a change.
 	parent timers.Timer
+	// proposals has, by job, the changes of dependencies that are about to be made.
+	proposals map[uint64]proposal
 }
 
 // next returns the sweep that may do a slice, or nil.

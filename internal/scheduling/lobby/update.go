@@ -14,13 +14,16 @@ import (
 
 // Update changes a job or an array's tasks and then calls done, or changes nothing and says why.
 func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest, done func()) error {
+	if request.Propose != nil || request.Proposal != 0 && request.After == nil {
+		return l.propose(call, request)
+	}
 	if l.Busy(request.Id, func() { l.host.Serve(call) }) {
 		return nil
 	}
 	if ok, err := l.vetAfter(call, request); !ok {
 		return err
 	}
-	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return carryOut(l.vetUpdate(callerOf(call), request)) })
+	err := l.updateOnce(call, request)
 	if err == nil && !l.Busy(request.Id, done) {
 		done()
 	}
@@ -34,7 +37,7 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 		return nil, l.Absent(request.Id)
 	}
 	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
-	change.Settle, change.FreeTurn, change.Rerun = request.Settle, request.FreeTurn, request.Rerun
+	change.Settle, change.FreeTurn, change.Rerun, change.AddToLimit = request.Settle, request.FreeTurn, request.Rerun, request.AddToLimit
 	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request))
 	if change.Requeue = request.Requeue; change.Requeue {
 		err = cmp.Or(err, l.vetRequeue(change, request, ids))
@@ -102,9 +105,9 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	if c.DropAfter {
 		l.dropAfter(id)
 	}
-	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {
-		l.host.Note(id, jobspec.LimitNote(*c.Limit, c.By))
-		l.host.SetLimit(id, *c.Limit)
+	if limit := *cmp.Or(c.Limit, &job.Limit) + c.AddToLimit; !job.Placed && job.Limit != limit {
+		l.host.Note(id, jobspec.LimitNote(limit, c.By))
+		l.host.SetLimit(id, limit)
 	}
 	priority := c.GetPriority()
 	if job.Urgent {
