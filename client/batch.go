@@ -67,17 +67,28 @@ func (c *Client) submitQueues(ctx context.Context, queues map[*scheduler][]entry
 		all.Go(func() {
 			for len(queue) > 0 {
 				n := chunkLength(queue)
-				for open, began, turns := queue[:n], time.Now(), 0; len(open) > 0; turns++ {
-					giveWay(ctx, began, turns)
-					if open = c.unfound(ctx, open, s); len(open) > 0 {
-						open = s.submitChunk(ctx, open)
-					}
-				}
+				c.submitInTurn(ctx, s, queue[:n])
 				queue = queue[n:]
 			}
 		})
 	}
 	all.Wait()
+}
+
+// submitInTurn submits a chunk. Those that a rival has turned back go on a few at a time, so that a short pause lets either finish.
+func (c *Client) submitInTurn(ctx context.Context, s *scheduler, chunk []entry) {
+	try := func(open []entry) []entry {
+		if open = c.unfound(ctx, open, s); len(open) > 0 {
+			return s.submitChunk(ctx, open)
+		}
+		return nil
+	}
+	for open := range slices.Chunk(try(chunk), keysAtOnce) {
+		for began, turns := time.Now(), 1; len(open) > 0; turns++ {
+			giveWay(ctx, began, turns)
+			open = try(open)
+		}
+	}
 }
 
 // unfound looks for the entries' keys, and returns those that must still be sent.

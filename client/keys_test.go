@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -51,5 +52,46 @@ func TestABatchDoesNotWaitForASilentSchedulerAtEachKey(t *testing.T) {
 	defer mu.Unlock()
 	if len(waited) > len(specs)/2 {
 		t.Errorf("%d keys of %d waited for it", len(waited), len(specs))
+	}
+}
+
+// The rival pauses only for as long as it takes to look for a hundred keys.
+func TestABatchGetsInDuringItsRivalsShortPauses(t *testing.T) {
+	var mu sync.Mutex
+	sought, turnedBack := map[string]bool{}, 0
+	c, err := client.Open(apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch request := call.Request.(type) {
+		case *tuttiv1.SubmitBatchRequest:
+			result := &tuttiv1.SubmitBatchResponse_Result{Job: &tuttiv1.Summary{Id: 1001}}
+			if len(sought) > 100 && turnedBack < 2 {
+				turnedBack++
+				result = &tuttiv1.SubmitBatchResponse_Result{Stale: &tuttiv1.StaleTry{Refusals: 1}}
+			}
+			clear(sought)
+			return &tuttiv1.SubmitBatchResponse{Results: slices.Repeat([]*tuttiv1.SubmitBatchResponse_Result{result}, len(request.Specs))}, nil
+		case *tuttiv1.SubmitRequest:
+			sought[request.Spec.Key] = true
+		}
+		return nil, connect.NewError(connect.CodeNotFound, "none")
+	}).Credential)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	specs := make([]*tuttiv1.JobSpec, 200)
+	for i := range specs {
+		specs[i] = &tuttiv1.JobSpec{Key: fmt.Sprint(i), Limit: 60, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}
+	}
+	for _, result := range c.SubmitBatch(t.Context(), specs) {
+		if result.Job == nil {
+			t.Fatal(result.Err)
+		}
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if turnedBack != 1 {
+		t.Errorf("it was turned back %d times", turnedBack)
 	}
 }

@@ -55,6 +55,9 @@ func (n *negotiator) mayBook(spec *tuttiv1.JobSpec) error {
 	if err := jobspec.MayBook(n.site, spec, n.booked(spec.Account), n.env.Now()); err != nil {
 		return err
 	}
+	if !n.crowd.fits(len(spec.Pieces), core.TimeOf(spec.Begin)) {
+		return connect.NewError(connect.CodeFailedPrecondition, notBooked+"the schedulers have as many starts at that time as they can make, so begin a few seconds later")
+	}
 	return n.cannotAsk(closedLink(n.splitParts(0, spec, spec.Pieces, 0)), notBooked)
 }
 

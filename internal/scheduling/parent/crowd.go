@@ -24,9 +24,11 @@ type seat struct {
 func secondOf(t core.Time) int64 { return int64(t) / int64(time.Second) }
 
 // hasRoom reports whether w may have a start. Its own seat is too far off to count, if it is moving.
-func (c crowd) hasRoom(w *workflow, start core.Time) bool {
+func (c crowd) hasRoom(w *workflow, start core.Time) bool { return c.fits(len(w.spec.Pieces), start) }
+
+func (c crowd) fits(pieces int, start core.Time) bool {
 	s := secondOf(start)
-	return c[s-1]+c[s]+c[s+1]+len(w.spec.Pieces) <= mostStarting
+	return c[s-1]+c[s]+c[s+1]+pieces <= mostStarting
 }
 
 // follow comes after any change to the start that w is held for.
@@ -36,6 +38,8 @@ func (c crowd) follow(w *workflow) {
 		c.reseat(w, seat{secondOf(w.round.start), len(w.spec.Pieces)})
 	case w.decided():
 		c.reseat(w, seat{secondOf(w.start()), len(w.spec.Pieces)})
+	case w.booked():
+		c.reseat(w, seat{secondOf(w.bookedStart()), len(w.spec.Pieces)})
 	default:
 		c.reseat(w, seat{})
 	}

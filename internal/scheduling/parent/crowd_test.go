@@ -53,3 +53,17 @@ func TestACrowdsExtensionsAreSpreadOverBeats(t *testing.T) {
 		t.Errorf("after two minutes, a lease of %v would not outlast a ten-minute outage", lease)
 	}
 }
+
+func TestABookingIsRefusedForAnInstantThatHasAllTheStartsThatCanBeMade(t *testing.T) {
+	r := newRig(t)
+	for range mostStarting / 8 {
+		r.offered(100)
+	}
+	for begin, fits := range map[float64]bool{100: false, 102: true} {
+		s := spec("a", "b")
+		s.Book, s.Begin, s.Account = true, core.Time(at(begin)).Seconds(), "beam"
+		if err := r.lobby.MayBook(s); (err == nil) != fits {
+			t.Errorf("a booking for %g s got %v", begin, err)
+		}
+	}
+}
