@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/slurmlocal"
 	"tutti/internal/lab/trace"
 )
 
@@ -192,4 +193,17 @@ func TestBridgeRunsAWorkflowAgainOnceItsFirstNodeIsDeclaredDead(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeHoldsAPieceThatExitsAtASignalWhichSlurmNeverExplains(t *testing.T) {
+	s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=120")
+	id := s.submit(s.workflow(counted+onSecondNode+"; echo > told; until [ -e away ]; do sleep 0.1; done", counted)).Id
+	s.preempt()
+	s.read("told")
+	s.signal(slurmlocal.Controller, syscall.SIGSTOP)
+	s.touch("away")
+	time.Sleep(30 * time.Second)
+	s.signal(slurmlocal.Controller, syscall.SIGCONT)
+	s.wantHeld(id, "exited with 0")
 }

@@ -3,13 +3,11 @@
 package e2e
 
 import (
-	"errors"
 	"testing"
-
-	"tutti/internal/contract/knownbug"
+	"time"
 )
 
-func TestKnownBridgeLetsAWaitingSrunStartAfterACancel(t *testing.T) {
+func TestBridgeLetsNoWaitingSrunStartAfterACancel(t *testing.T) {
 	s := newBridgedSite(t, true)
 	spec := s.workflow(`trap : TERM
 srun -N2 -n2 -c $SLURM_CPUS_ON_NODE --exclusive sh -c 'echo > up-$SLURM_PROCID; exec sleep 600' &
@@ -24,9 +22,23 @@ while kill -0 $late; do wait $late; done`, "true")
 	}
 	must(s.client.Cancel(s.ctx, id))(t)
 	s.nothingLeft()
-	var wrong error
 	if s.exists("late") {
-		wrong = errors.New("its tasks started after the cancel")
+		t.Error("its tasks started after the cancel")
 	}
-	knownbug.Expect(t, "T10-2", wrong)
+}
+
+// Slurm signals a job's processes one by one. This script's turn comes a moment before that of all the others.
+func TestBridgeLeavesTasksTheirGraceThoughTheScriptExitsAtSlurmsSignal(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(savingTasks("12")+` &
+sh -c 'trap "sleep 12 && echo helper >> saved; exit" TERM; while :; do sleep 0.1; done' &
+trap 'trap "" TERM; (sleep 0.2; scancel $SLURM_JOB_ID) & exit 0' TERM
+until [ -e now ]; do sleep 0.1; done; kill $$`, "true")
+	spec.Grace = new(25.0)
+	s.submit(spec)
+	s.read("up-0")
+	s.read("up-1")
+	time.Sleep(15 * time.Second) // The lease comes to cover the grace.
+	s.touch("now")
+	s.wantSaves(3)
 }

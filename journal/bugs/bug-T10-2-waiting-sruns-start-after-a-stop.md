@@ -6,6 +6,6 @@
 
 **Cause.** Every `srun` is spared the SIGTERM, since it would kill its tasks at once. One that has no step yet is then given the freed nodes.
 
-**Still open.** No fix was tried. One would signal each `srun` that has no step, or have the guards signal each step that begins in a grace and was asked for before it.
+**Fix.** Only an `srun` that has a step is spared and shielded. It forks a helper once it has one, so the watchdog can tell with no controller. Any other gets the SIGTERM, and withdraws its request.
 
-**Test.** `TestKnownBridgeLetsAWaitingSrunStartAfterACancel` is expected to fail.
+**Test.** `TestBridgeLetsNoWaitingSrunStartAfterACancel`, on real Slurm.

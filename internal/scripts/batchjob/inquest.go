@@ -27,8 +27,8 @@ type inquest struct {
 	loss string
 	// explained is set if that was a node's failure, or if Slurm has given notice of a preemption.
 	explained bool
-	// asking is set while Slurm is being asked about the job.
-	asking bool
+	// asking is set while Slurm is being asked about the job, and unanswered if it never said why that was signalled.
+	asking, unanswered bool
 	// counting is set while it is asked for the job's nodes, and recounting if that is for want of an
 	// answer. Counted is when the last such question began.
 	counting, recounting, answered bool
@@ -55,7 +55,7 @@ func (s *guardedScripts) openInquest() {
 // askAboutExit goes on until some time if the job has had a SIGTERM, since Slurm is then likely to be only slow.
 func (s *guardedScripts) askAboutExit(prompt bool, until core.Time) {
 	askSlurm(s.ticket, s.post, func(job standing) {
-		if told := s.guards.toldAt != 0 || s.heeding > 0 || s.bySlurm; told && !job.ended && job.nodes == nil && watchdog.Now() < until {
+		if s.unanswered = s.toldBeforeExit() && !job.ended && job.nodes == nil; s.unanswered && watchdog.Now() < until {
 			time.AfterFunc(time.Second, func() { s.askAboutExit(prompt, until) })
 			return
 		}
@@ -68,10 +68,16 @@ func (s *guardedScripts) askAboutExit(prompt bool, until core.Time) {
 	})
 }
 
-// completedUnderNotice reports whether the script exited with 0 after a notice of preemption. That signals its
-// tasks, and nothing tells whether it needed them.
+// toldBeforeExit reports whether the pilot or a guard had a SIGTERM that may have ended the script.
+func (s *guardedScripts) toldBeforeExit() bool {
+	first := min(cmp.Or(s.guards.toldAt, core.Never), cmp.Or(s.heeded, core.Never))
+	return first < s.stopped.Add(sweepTime)
+}
+
+// completedUnderNotice reports whether the script exited with 0 after what was, or may have been, a notice of preemption.
+// That signals its tasks, and nothing tells whether it needed them.
 func (s *guardedScripts) completedUnderNotice() bool {
-	return s.explained && s.loss == "" && s.state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
+	return (s.explained || s.unanswered && !s.asking) && s.loss == "" && s.state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
 }
 
 // findings returns what the inquest has found, once the end has been told.
@@ -169,6 +175,8 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 	case s.stopped >= s.allowed && !state.Killed && !jobspec.Lost(state.Outcome):
 		// A guard that missed the first lease has killed its tasks before the watchdog would have.
 		state.Outcome = wire.Outcome_OUTCOME_KILLED_ALONE
+	case s.completedUnderNotice() && !s.explained:
+		state.Detail = "it exited with 0 after its Slurm job had SIGTERM, and Slurm did not say why"
 	case s.completedUnderNotice():
 		state.Detail = "it exited with 0 after Slurm's notice of a preemption, which may have killed its tasks"
 	case s.lostItsRecord():

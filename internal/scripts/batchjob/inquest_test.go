@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
 )
@@ -40,6 +41,26 @@ func TestOneGuardsSignalIsAShutdownOnlyIfSlurmHasNotEndedTheJob(t *testing.T) {
 		}
 		if s.explained != shutDown {
 			t.Errorf("with its job %s, the pilot says that %s, and explained is %t", state, s.loss, s.explained)
+		}
+	}
+}
+
+func TestAnExitAtSlurmsSignalHasTwoReadingsWhileTheControllerStaysAway(t *testing.T) {
+	t.Setenv("SLURMD_NODENAME", "ash1")
+	const exit = core.Time(time.Minute)
+	for told, inDoubt := range map[core.Time]bool{0: false, exit - 1: true, 2 * exit: false} {
+		events := make(chan func())
+		s := &guardedScripts{
+			ticket: &wire.PilotTicket{Commands: fakeCommand(t, "squeue", "exit 1")}, post: func(f func()) { events <- f },
+			guards: &guards{toldAt: told}, roll: newRoll("ash1"), inquest: inquest{stopped: exit, asking: true}, allowed: core.Never,
+			state: &wire.ShareState{Outcome: wire.Outcome_OUTCOME_COMPLETED, Ran: true, Stopped: int64(exit)},
+		}
+		// This is the last question, with slowAnswer used up.
+		for s.askAboutExit(true, watchdog.Now()); s.asking; {
+			(<-events)()
+		}
+		if s.correct(s.state); (s.findings().Basis == wire.Basis_BASIS_TWO_READINGS) != inDoubt {
+			t.Errorf("after a signal at %v, it is %v, with %v", time.Duration(told), s.state, s.findings())
 		}
 	}
 }

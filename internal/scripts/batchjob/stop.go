@@ -1,8 +1,11 @@
 package batchjob
 
 import (
+	"cmp"
 	"syscall"
+	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
 )
@@ -15,8 +18,9 @@ import (
 type stop struct {
 	// bySlurm is set if Slurm may be ending the job with its nodes sound, and signalled once it has surely ended it.
 	bySlurm, signalled bool
-	// heeding counts the questions to Slurm about a SIGTERM that are under way.
+	// heeding counts the questions to Slurm about a SIGTERM that are under way, and heeded is when the first began.
 	heeding int
+	heeded  core.Time
 	// hurried is set once the grace has been cut short.
 	hurried bool
 }
@@ -24,6 +28,7 @@ type stop struct {
 // heed finds what a SIGTERM meant, and then has the loop go on.
 func (s *guardedScripts) heed(then func(standing)) {
 	s.heeding++
+	s.heeded = cmp.Or(s.heeded, watchdog.Now())
 	askSlurm(s.ticket, s.post, func(job standing) {
 		s.heeding--
 		s.bySlurm, s.signalled = job.isEnding() && !job.nodeDown, s.signalled || job.ended
@@ -57,6 +62,10 @@ func (s *guardedScripts) stopTasks() {
 		if !s.signalled && !s.guards.toldHere() {
 			s.guards.order(signalWord, int64(syscall.SIGTERM))
 		}
+	}
+	if s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !s.state.Killed {
+		time.AfterFunc(toldTime, func() { s.post(terminate) }) // Slurm may be about to signal them.
+		return
 	}
 	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {
 		terminate()

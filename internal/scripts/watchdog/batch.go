@@ -4,7 +4,11 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 // EndedBySlurm is the outcome of a script that was stopped because Slurm may be ending its job. It has its whole grace, which Slurm
@@ -17,31 +21,66 @@ func (w *watchdog) inSlurmJob() bool { return w.order.Setting.GetBatchEnv() != n
 func (w *watchdog) heedSignal() {
 	if w.inSlurmJob() {
 		w.stop(EndedBySlurm, Now(), shutDown)
+		w.regainGrace()
 	} else {
 		w.hurry(shutDown)
 	}
 }
 
-// blameAfterSlurmsTurn is for a script that has failed. Slurm signals a job's processes one by one, so if
-// some are left to have a grace, the watchdog first waits a moment for its own signal.
-func (w *watchdog) blameAfterSlurmsTurn() {
-	const turn, pause = 2 * time.Second, 10 * time.Millisecond
-	exited := Now()
-	cutoff, _ := w.cutoff()
-	for Now() < min(exited.Add(turn), w.fence.At, cutoff) && len(glimpse()) > 0 && !w.wasTold() {
-		time.Sleep(pause)
+// regainGrace gives the whole grace to what a completed script has left. It may have exited only for Slurm's signal.
+func (w *watchdog) regainGrace() {
+	if w.completedByItself() && Now() < w.killAt {
+		ended := proto.CloneOf(w.state)
+		ended.Outcome = EndedBySlurm
+		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(Now(), core.Time(w.state.Stopped).Add(slurmsTurn))))
 	}
+}
+
+func (w *watchdog) completedByItself() bool {
+	return w.verdict == wire.Outcome_OUTCOME_COMPLETED && !w.state.Killed
+}
+
+// slurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
+const slurmsTurn = 2 * time.Second
+
+func (w *watchdog) endOfSlurmsTurn() core.Time {
+	cutoff, _ := w.cutoff()
+	return min(Now().Add(slurmsTurn), w.fence.At, cutoff)
+}
+
+// awaitSignal waits for the watchdog's own, if any process is left to have a grace.
+func (w *watchdog) awaitSignal(until core.Time) {
+	for Now() < until && len(glimpse()) > 0 && !w.wasTold() {
+		time.Sleep(killRetry / 2)
+	}
+}
+
+// blameAfterSlurmsTurn is for a script that has failed.
+func (w *watchdog) blameAfterSlurmsTurn() {
+	exited := Now()
+	w.awaitSignal(w.endOfSlurmsTurn())
 	w.blame(wire.Outcome_OUTCOME_FAILED, "")
 	w.state.Stopped = int64(exited)
 }
 
-// terminate gives the script's processes their one SIGTERM.
+// terminate begins to give the script's processes their one SIGTERM. Looking through every process is slow,
+// and there is seldom one left to wait for.
 func (w *watchdog) terminate() {
-	switch {
-	case !w.inSlurmJob():
-		w.tree.signal(syscall.SIGTERM)
-	case !w.wasTold(): // Otherwise Slurm, or a shutdown, has signalled them all with the watchdog.
-		w.shield.raise()
-		w.tree.signal(syscall.SIGTERM, slurmsSrun) // The guards signal its tasks.
+	if !w.inSlurmJob() {
+		go w.tree.signal(syscall.SIGTERM)
+		return
 	}
+	var turnEnds core.Time
+	if w.completedByItself() {
+		turnEnds = w.endOfSlurmsTurn()
+		w.killAt = max(w.killAt, agent.KillTime(w.order, w.state, w.fence.Fence, turnEnds))
+	}
+	go func() {
+		// If it was told, Slurm or a shutdown has signalled them all with the watchdog.
+		if w.awaitSignal(turnEnds); !w.wasTold() {
+			sruns := srunsWithSteps()
+			w.shield.raise(sruns)
+			w.tree.signal(syscall.SIGTERM, sruns...) // The guards signal their tasks.
+		}
+	}()
 }

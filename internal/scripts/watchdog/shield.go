@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -33,12 +34,33 @@ type tracedStop struct {
 	status syscall.WaitStatus
 }
 
-// raise returns once no srun that is now running can take the signal.
-func (s shield) raise() {
+// srunsWithSteps returns the processes of those sruns. An srun forks once it has a step, and a site may put a wrapper
+// of that name above it. One that still waits for its turn has no task to lose, and must get none.
+func srunsWithSteps() (found []identity) {
+	sruns := map[int]stat{}
+	words := func(p stat) []byte {
+		text, _ := readProc(fmt.Sprint(p.pid, "/cmdline")) // It may have just ended.
+		return text
+	}
+	for _, p := range glimpse() {
+		if !p.isNamed(slurmsSrun) {
+			continue
+		}
+		sruns[p.pid] = p
+		parent, below := sruns[p.parent]
+		for has := below && bytes.Equal(words(p), words(parent)); has; p, has = sruns[p.parent] {
+			found = append(found, p.identity())
+		}
+	}
+	return found
+}
+
+// raise returns once none of some sruns can take the signal.
+func (s shield) raise(sruns []identity) {
 	raised := make(chan struct{}, 1)
 	go func() {
 		runtime.LockOSThread() // A tracer is a thread.
-		for awaited := seizeSruns(); ; {
+		for awaited := seize(sruns); ; {
 			if len(awaited) == 0 {
 				nudge(raised)
 			}
@@ -53,13 +75,10 @@ func (s shield) raise() {
 	}
 }
 
-// seizeSruns returns the threads that will now stop.
-func seizeSruns() map[int]bool {
+// seize returns the threads that will now stop.
+func seize(sruns []identity) map[int]bool {
 	seized := map[int]bool{}
-	for _, p := range glimpse() {
-		if !p.isNamed(slurmsSrun) {
-			continue
-		}
+	for _, p := range sruns {
 		threads, _ := os.ReadDir(fmt.Sprint("/proc/", p.pid, "/task")) // It may have just ended.
 		for _, entry := range threads {
 			thread, _ := strconv.Atoi(entry.Name())

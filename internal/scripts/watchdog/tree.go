@@ -63,9 +63,9 @@ func (s stat) signal(sig syscall.Signal) {
 	}
 }
 
-// signal signals each process once, parents first, but for those that run a spared command. One
+// signal signals each process once, parents first, but for those that are spared. One
 // that is being made may be missed.
-func (t *tree) signal(sig syscall.Signal, spared ...string) {
+func (t *tree) signal(sig syscall.Signal, spared ...identity) {
 	inSight(descendants, func(p stat) {
 		if sig == syscall.SIGTERM {
 			if _, suspended := t.suspended.Load(p.identity()); suspended {
@@ -73,7 +73,7 @@ func (t *tree) signal(sig syscall.Signal, spared ...string) {
 			}
 			haltShell(p)
 		}
-		if !slices.ContainsFunc(spared, p.isNamed) {
+		if !slices.Contains(spared, p.identity()) {
 			p.signal(sig)
 		}
 	})

@@ -276,8 +276,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		if w.child != nil && (standsBy(w.order) || !w.state.Ran) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
-		// Looking through every process is slow, and there is seldom one left to wait for.
-		go w.terminate()
+		w.terminate()
 	}
 }
 
