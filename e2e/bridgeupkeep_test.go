@@ -85,6 +85,9 @@ func TestBridgeLeavesAJobThatOnlyHasAPilotsName(t *testing.T) {
 	other := s.slurm(ash, "sbatch", "--parsable", "--uid="+owner, "--chdir="+s.work, "--time=1", "--job-name="+s.read("name"), "--wrap=sleep 5; echo yes > whole")
 	s.eventually("its end", func() bool { return s.slurm(ash, "squeue", "--noheader", "--jobs="+other) == "" })
 	must(os.Stat(filepath.Join(s.work, "whole")))(t)
+	other = s.slurm(ash, "sbatch", "--parsable", "--uid="+owner, "--chdir=/", "--output=/dev/null", "--time=1", "--job-name="+s.read("name"), "--wrap=sleep 5; touch "+s.work+"/also")
+	s.eventually("the end of one with its folder too", func() bool { return s.slurm(ash, "squeue", "--noheader", "--jobs="+other) == "" })
+	must(os.Stat(filepath.Join(s.work, "also")))(t)
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }

@@ -6,6 +6,7 @@
 
 **Cause.** No answer from the database reads as "no QOS has such leave".
 
-**Fix.** None yet. Such a piece should wait. Assuming the leave would promise starts that Slurm refuses.
+**Fix.** Until the database has answered once, a piece that passes a bound or a limit waits. Assuming the leave would promise starts that Slurm refuses.
+A piece that names no QOS was failed in the same way, so it now waits until its probe shows which one it gets.
 
-**Test.** None yet.
+**Tests.** `TestAPartitionsBoundRefusesAPieceOnlyOnceItsQOSIsKnown`, and `TestBridgeFailsNoPieceUntilItKnowsWhatItsQOSAllows` on real Slurm.

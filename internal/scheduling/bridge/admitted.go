@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"cmp"
+	"errors"
 	"hash/fnv"
 	"slices"
 
@@ -43,6 +44,9 @@ const (
 func (l *line) vet(spec *wire.Part) (final bool, _ error) {
 	inLine := l.parts[spec.Job] != nil
 	if err := l.view.admitPieces(spec); err != nil {
+		if errors.Is(err, errQOSUnknown) {
+			err = cmp.Or(l.probeFailure(spec), err)
+		}
 		return isRefusal(err) && l.admitted.refuse(spec, byPartitions), err
 	} else if inLine {
 		l.admitted.add(spec, byPartitions)

@@ -107,3 +107,22 @@ func TestAPartWithNoPlaceForItsProbeAlsoWaitsForItsPartition(t *testing.T) {
 	r.slurm.state.MaxLimit = 10 * time.Minute
 	quoteAll()
 }
+
+func TestAPartitionsBoundRefusesAPieceOnlyOnceItsQOSIsKnown(t *testing.T) {
+	for qos, refused := range map[string]bool{"long": false, "normal": true} {
+		r, part := newRig(t), partOf(1000, 3)
+		r.slurm.state.MaxNodes, r.slurm.state.Leaves = 2, map[string]Leave{}
+		r.until(20)
+		if q := r.quote(part); q.Refused || q.Turn || !strings.Contains(q.Reason, "database") {
+			t.Fatalf("with no word from the database, the quote is %v", q)
+		}
+		r.slurm.state.Leaves = map[string]Leave{"normal": {}, "long": {MaxNodes: true}}
+		for i := range r.slurm.state.Jobs {
+			r.slurm.state.Jobs[i].QOS = qos
+		}
+		r.until(40)
+		if q := r.quote(part); q.Refused != refused || q.Turn == refused {
+			t.Errorf("if its owner's default is %s, the quote is %v", qos, q)
+		}
+	}
+}

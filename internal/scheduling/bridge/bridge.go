@@ -54,6 +54,8 @@ type shared struct {
 	scans, viewed uint64
 	// trouble is why the scan after it failed, or "".
 	trouble string
+	// unreaped is why no reaper would remove a hold, or nil.
+	unreaped error
 	// changed is set when there may be new errands in Slurm, and hurry when a promise waits for the next scan.
 	changed, hurry bool
 }

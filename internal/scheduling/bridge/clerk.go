@@ -25,6 +25,8 @@ type clerk struct {
 	// pulsed is when the holds were last kept alive, and pulseFailure what came of that.
 	pulsed, pulsedUntil core.Time
 	pulseFailure        error
+	// sponsoredBy is the user in whose name a reaper was last called for.
+	sponsoredBy string
 	// overdue is when the pulse no longer waits for this visit, and pulsing is set while it is renewed beside that.
 	overdue core.Time
 	pulsing bool

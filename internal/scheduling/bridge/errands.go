@@ -26,6 +26,9 @@ func (c *clerk) errands() []errand {
 		wanted[jobKey{label: s.label}] = true
 	}
 	crowded := c.book.crowdedOut()
+	if errors.Is(c.unreaped, ErrTooManyJobs) {
+		crowded[c.sponsoredBy] = true // The job that calls for a reaper needs a place for a moment.
+	}
 	for _, p := range c.line.wantedProbes() {
 		if crowded[p.job.User] {
 			continue
@@ -37,7 +40,7 @@ func (c *clerk) errands() []errand {
 	}
 	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()
 	if !wanted[pulseKey] {
-		c.pulseFailure = nil
+		c.pulseFailure, c.unreaped = nil, nil
 	}
 
 	var all []errand
@@ -85,6 +88,9 @@ func (c *clerk) pulse() errand {
 		do: func(s Slurm) error { return s.KeepAlive(end, sponsor) },
 		done: func(err error) {
 			c.pulseFailure = err
+			if err == nil || errors.Is(err, ErrNoReaper) {
+				c.unreaped, c.sponsoredBy = err, sponsor.User
+			}
 			if err == nil {
 				c.pulsed, c.pulsedUntil = now, end
 			}

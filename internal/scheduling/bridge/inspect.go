@@ -50,7 +50,25 @@ func (b *book) inspect(h *hold) {
 	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
 		// Such a node may yet come in time, so the hold stays if no other can be had.
 		b.moveNodes(h)
+	} else if b.isHeldUp(h, r) {
+		b.moveNodes(h)
 	}
+}
+
+// isHeldUp reports whether a piece still lacks nodes for jobs that linger, when there is just time to prepare others.
+func (b *book) isHeldUp(h *hold, r *reservation) bool {
+	spec := h.row.Part
+	if len(b.view.lingering) == 0 || h.start().Sub(b.env.Now()) > saveTime+restartTime+b.view.allowance(spec).prolog+stageTime(spec) {
+		return false
+	}
+	for i, list := range r.Nodes {
+		nodes, _ := b.view.find(list)
+		sound := slices.DeleteFunc(nodes, func(n int32) bool { return slices.Contains(b.view.lingering, n) })
+		if len(sound) < int(spec.Pieces[i].Nodes) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *hold) hasUnheard(r *reservation) bool {
@@ -124,9 +142,15 @@ func (b *book) moveTo(h *hold, s span) (moved bool) {
 		b.dropTentative(h)
 	}
 	atRank, _, _ := b.line.boardAtRank(h.row.Part)
-	r := b.reserveOn(atRank, h.row.Part, s)
+	reserveOn := func(board *board) *reservation {
+		if s.from <= b.env.Now() {
+			board.take(b.view.lingering, s)
+		}
+		return b.reserveOn(board, h.row.Part, s)
+	}
+	r := reserveOn(atRank)
 	if r == nil {
-		r = b.reserveOn(b.board(h.row.Part), h.row.Part, s)
+		r = reserveOn(b.board(h.row.Part))
 	}
 	if r == nil || h.start().Sub(b.env.Now()) < b.view.leastLead(h.row.Part, r) {
 		return false

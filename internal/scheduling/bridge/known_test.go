@@ -23,25 +23,22 @@ func TestAPromiseOutlastsAStepInItsHomesTime(t *testing.T) {
 	knownbug.Expect(t, "E86", r.lostStart())
 }
 
-func TestNothingIsHeldThatNoReaperWouldRemove(t *testing.T) {
-	r := newRig(t)
-	r.slurm.pulseRefusal = errors.New("no job can start a reaper")
+func TestAHoldGoesOnceNoReaperWouldRemoveIt(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.slurm.pulseRefusal = ErrNoReaper
 	var wrong error
-	if r.quote(partOf(1000, 2)); r.hold(partOf(1000, 2), 75) {
+	if r.until(60); len(r.slurm.state.Reservations) > 0 {
 		wrong = errors.New("the hold would outlast the bridge")
 	}
 	knownbug.Expect(t, "E115", wrong)
 }
 
-func TestAHoldLeavesANodeThatSlurmKeepsCompleting(t *testing.T) {
+func TestAHoldKeepsItsStartThoughSlurmKeepsItsOnlyNodesCompleting(t *testing.T) {
 	r := newRig(t, running(1, 600, 0, 1, 2, 3))
-	r.commit(partOf(1000, 2), 675)
+	r.commit(partOf(1000, 4), 675)
 	r.until(600)
 	*r.slurm.job(1) = Job{ID: 1, State: Completing, End: at(620), Nodes: []int32{0}}
-	r.until(674)
-	var wrong error
-	if nodes := r.book.find(1000, 1).row.Committed.Reservation.Nodes[0]; nodes == "n[0-1]" {
-		wrong = errors.New("a second before its start it waits for n0, beside two idle nodes")
-	}
-	knownbug.Expect(t, "E75", wrong)
+	r.until(690)
+	knownbug.Expect(t, "E75", r.lostStart())
 }

@@ -142,6 +142,14 @@ func (v *view) leadAllowing(spec *wire.Part, a allowance) (lead time.Duration) {
 	return lead + stageTime(spec)
 }
 
+// leavingTime is how long after its end a job has usually left a node.
+func (v *view) leavingTime(n int32) time.Duration {
+	if v.allowances == nil {
+		return exitTime
+	}
+	return exitTime + v.allowances[v.Nodes[n].Class].leastEpilog
+}
+
 func (v *view) longestLead() time.Duration {
 	var longest allowance
 	for _, a := range v.allowances {

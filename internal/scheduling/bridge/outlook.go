@@ -86,6 +86,8 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return wait("Slurm has yet to give its owner's priority")
 	case now < l.book.barred[spec.Job].until:
 		return wait("its last hold was given up: " + l.book.barred[spec.Job].reason)
+	case l.unreaped != nil:
+		return wait("its hold would outlast the bridge: " + l.unreaped.Error())
 	case l.book.crowded(spec):
 		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", len(l.book.standing)))
 	case o.start > now.Add(l.view.lead(spec)+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):

@@ -13,7 +13,6 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/plan"
-	"tutti/internal/text/units"
 )
 
 // A partition is where a piece asks to run.
@@ -50,7 +49,10 @@ func (s *Scan) isIn(partition string, class int) bool {
 
 // partitionOf returns a piece's, as it is for its QOS. It has no nodes until a scan has covered it.
 func (v *view) partitionOf(piece *tuttiv1.Piece) *partition {
-	p, leave := cmp.Or(v.partitions[piece.Partition], unscanned), v.Leaves[strings.ToLower(piece.Qos)]
+	return cmp.Or(v.partitions[piece.Partition], unscanned).with(v.Leaves[strings.ToLower(piece.Qos)])
+}
+
+func (p *partition) with(leave Leave) *partition {
 	if p == unscanned || leave == (Leave{}) {
 		return p
 	}
@@ -127,7 +129,9 @@ func (v *view) admitPieces(spec *wire.Part) error {
 
 // admit does the same for the accounting and the switches, once the partitions would.
 func (v *view) admit(spec *wire.Part) error {
-	if err := v.everWithinLimits(spec); err != nil {
+	if err := v.everWithinLimits(spec); err != nil && v.awaitsDatabase() {
+		return fmt.Errorf("%s, and %w", err.Error(), errLeaveUnknown) // Its QOS may go before its partition's.
+	} else if err != nil {
 		return err
 	} else if v.layouts(spec) == nil {
 		return Refusal("Slurm's switches join too few of its nodes for one job")
@@ -142,12 +146,9 @@ func (v *view) admitPiece(spec *wire.Part, piece *tuttiv1.Piece) error {
 		return Refusal(p.Obstacles[0])
 	case len(p.Obstacles) > 0:
 		return errors.New(p.Obstacles[0])
-	case p.MaxLimit != 0 && limitOf(spec, piece) > p.MaxLimit:
-		return Refusal("its time limit is over the partition's, which is " + units.FormatDuration(p.MaxLimit))
-	case p.MaxNodes != 0 && int(piece.Nodes) > p.MaxNodes:
-		return Refusal("the partition takes no job of over " + units.Count(p.MaxNodes, "node"))
-	case int(v.least(piece)) < p.MinNodes:
-		return Refusal("the partition takes no job of under " + units.Count(p.MinNodes, "node"))
+	}
+	if err := v.withinBounds(spec, piece); err != nil {
+		return err
 	}
 	beside := slices.DeleteFunc(slices.Clone(spec.Pieces), func(other *tuttiv1.Piece) bool { return other.Partition != piece.Partition })
 	if beside[0] != piece {

@@ -13,7 +13,7 @@ func (b *book) Hold(m *wire.Hold) {
 	h, made := b.find(m.Part.Job, m.Attempt), &claim{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
 	case b.obstacleTo(m.Part) != "":
-	case h == nil && b.standing[m.Part.Job] == nil && !b.crowded(m.Part) && len(m.Tasks) == len(m.Part.Pieces):
+	case h == nil && b.standing[m.Part.Job] == nil && !b.crowded(m.Part) && (b.unreaped == nil || m.FallsBack) && len(m.Tasks) == len(m.Part.Pieces):
 		made.Reservation = b.reserve(m)
 		if made.Reservation != nil {
 			h = b.add(&rows.BridgeHold{Part: b.asSubmitted(m.Part), Attempt: m.Attempt, Tasks: m.Tasks})

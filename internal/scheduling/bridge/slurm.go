@@ -44,6 +44,9 @@ const Pulse = "pulse"
 // ErrTooManyJobs is in the error of a Submit that may be for a limit on the number of its owner's jobs.
 var ErrTooManyJobs = errors.New("its owner is at a limit")
 
+// ErrNoReaper is in the error of a KeepAlive if nothing on Slurm's side would act on it.
+var ErrNoReaper = errors.New("the controller runs no reaper")
+
 // A Refusal is Slurm's reason for never taking a job.
 type Refusal string
 
@@ -66,7 +69,7 @@ type Scan struct {
 	// each class, in which "" is the bridge's own.
 	Others  map[string]Settings
 	Members [][]string
-	// Leaves has each QOS's, by its name.
+	// Leaves has each QOS's, by its name. It is nil if Slurm has no database, and empty until that has answered.
 	Leaves map[string]Leave
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
@@ -170,6 +173,8 @@ type Job struct {
 	Beyond bool
 	// First is the node that runs its script, once it has one, and Address where Slurm reaches that.
 	First, Address string
+	// QOS is set for a job with a label.
+	QOS string
 	// Named is set if a pending job asks for nodes, or rules some out, by their names.
 	Named bool
 	// LacksLicence is set if that is what it waits for.

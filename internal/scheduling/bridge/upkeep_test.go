@@ -38,3 +38,30 @@ func TestOnlyWhatIsGuessedOfALeadGivesWayToADeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsHeldThatNoReaperWouldRemove(t *testing.T) {
+	r, part := newRig(t), partOf(1000, 2)
+	r.slurm.pulseRefusal = ErrNoReaper
+	if q := r.quote(part); q.Turn || r.hold(part, 75) {
+		t.Errorf("a hold would outlast the bridge, after the quote %v", q)
+	}
+	r.slurm.pulseRefusal = nil
+	r.until(5)
+	r.commit(part, 80)
+}
+
+func TestAHoldLeavesANodeThatSlurmKeepsCompleting(t *testing.T) {
+	for leaves, want := range map[float64]string{640: "n[0-1]", 680: "n[1-2]"} {
+		r := newRig(t, running(1, 600, 0, 1, 2, 3))
+		r.commit(partOf(1000, 2), 675)
+		r.until(620)
+		*r.slurm.job(1) = Job{ID: 1, State: Completing, End: at(620), Nodes: []int32{0}}
+		if r.until(640); leaves == 640 {
+			r.slurm.job(1).State = Over
+		}
+		r.until(655)
+		if nodes := r.book.find(1000, 1).row.Committed.Reservation.Nodes[0]; nodes != want {
+			t.Errorf("if the job leaves at %g s, the hold has %s", leaves, nodes)
+		}
+	}
+}

@@ -21,14 +21,17 @@ type view struct {
 	// partitions has the bridge's own as "".
 	partitions map[string]*partition
 	places     map[string]int32
-	// limits has those of each probe's payer.
+	// limits and qoses have those of each probe's payer.
 	limits map[string][]Limit
+	qoses  map[string]string
 	// allowances has one for each class, or is nil if Slurm runs none of the admin's programs.
 	allowances []allowance
 	// everyNode has all the places, in order.
 	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
+	// lingering has the nodes of the jobs that should have left them by now.
+	lingering []int32
 	// pauses and repeating are for boards.
 	pauses    map[int32]time.Duration
 	repeating []*Reservation
@@ -63,7 +66,7 @@ type waiter struct {
 
 func newView(s *Scan, name string, at core.Time, learned learned) *view {
 	v := &view{
-		Scan: s, at: at, partitions: s.readPartitions(name), limits: map[string][]Limit{}, allowances: learned.allowances(s),
+		Scan: s, at: at, partitions: s.readPartitions(name), limits: map[string][]Limit{}, qoses: map[string]string{}, allowances: learned.allowances(s),
 		places: make(map[string]int32, len(s.Nodes)), occupancies: make([][]occupancy, len(s.Nodes)),
 		byID: map[JobID]*Job{}, jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{}, pauses: map[int32]time.Duration{},
 	}
@@ -103,6 +106,9 @@ func (v *view) occupy(nodes []int32, c occupancy) {
 func (v *view) addJob(j *Job) {
 	if j.Label != "" {
 		v.own, v.byID[JobID{j.ID, j.User, j.Submitted}] = append(v.own, j), j
+		if j.State < Running {
+			v.qoses[payerOf(j.key())] = j.QOS
+		}
 		if j.Limits != nil {
 			v.limits[payerOf(j.key())] = j.Limits
 		}
@@ -118,6 +124,12 @@ func (v *view) addJob(j *Job) {
 	case j.State == Completing && j.End.Add(v.longestLead()) < v.at:
 		// It is stuck, and may be for any time.
 		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label, nil})
+	case j.State == Completing:
+		for _, n := range j.Nodes {
+			if v.at >= j.End.Add(v.leavingTime(n)) {
+				v.lingering = append(v.lingering, n)
+			}
+		}
 	case j.State == Queued && j.Label == "":
 		for task := range min(j.Count, 2*maxGuesses+2) {
 			w := waiter{Job: j}

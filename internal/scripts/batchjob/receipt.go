@@ -46,7 +46,7 @@ func diedOfSignal(err error) bool {
 func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
 	run := func(name string, args ...string) ([]byte, error) {
 		cmd := command(context.Background(), ticket.Commands, name, args...)
-		cmd.Stdin = strings.NewReader("#!/bin/sh\n")
+		cmd.Stdin = strings.NewReader(EmptyScript)
 		return cmd.Output()
 	}
 	name := ticket.Name + pilot.ReceiptSuffix

@@ -1,8 +1,10 @@
 package slurmcli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tutti/internal/scheduling/bridge"
@@ -18,8 +20,11 @@ type accounting struct {
 	partitionQOS, weights record
 	// overriding has the QOSes that go before a partition's.
 	overriding []string
-	// leaves is nil if there is no database.
-	leaves map[string]bridge.Leave
+	// leaves is nil if there is no database, and so is payerFields, which a scan reads of each job.
+	leaves      map[string]bridge.Leave
+	payerFields []string
+	// usageFactors and limitFactors have those that count before a job starts, by QOS.
+	usageFactors, limitFactors map[string]float64
 }
 
 func readAccounting(all record, partitions string) accounting {
@@ -30,7 +35,7 @@ func readAccounting(all record, partitions string) accounting {
 		partitionQOS: record{}, weights: record{},
 	}
 	if all["AccountingStorageType"] == "accounting_storage/slurmdbd" {
-		a.leaves = map[string]bridge.Leave{}
+		a.leaves, a.payerFields = map[string]bridge.Leave{}, []string{"QOS"}
 	}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
@@ -47,9 +52,15 @@ func (c *Client) readQOSFlags(a *accounting) {
 	if a.leaves == nil {
 		return
 	}
-	for line := range strings.Lines(c.listQOSes("Name", "Flags")) {
-		name, flags, _ := strings.Cut(line, "|")
-		has := func(flag string) bool { return strings.Contains(flags, flag) }
+	a.usageFactors, a.limitFactors = map[string]float64{}, map[string]float64{}
+	for name, qos := range readQOSes(c.listQOSes(qosFields...)) {
+		has := func(flag string) bool { return strings.Contains(qos["Flags"], flag) }
+		if factor, err := strconv.ParseFloat(qos["UsageFactor"], 64); err == nil && (factor < 1 || has("UsageFactorSafe")) {
+			a.usageFactors[name] = factor
+		}
+		if factor, _ := strconv.ParseFloat(qos["LimitFactor"], 64); factor > 0 { // Most have none.
+			a.limitFactors[name] = factor
+		}
 		a.leaves[name] = bridge.Leave{MaxLimit: has("PartitionTimeLimit"), MinNodes: has("PartitionMinNodes"), MaxNodes: has("PartitionMaxNodes")}
 		if has("OverPartQOS") {
 			a.overriding = append(a.overriding, name)
@@ -133,6 +144,9 @@ type holder struct {
 	isQOS, isAncestor bool
 	// user and account are the job's.
 	user, account string
+	// qos is the job's too, and limitFactor is what its QOSes multiply an association's resources by, or zero.
+	qos         string
+	limitFactor float64
 }
 
 // holdersFor returns a job's, in Slurm's order.
@@ -158,6 +172,9 @@ func (l ledger) holdersFor(p payer, a *accounting) (holders []holder) {
 	for depth := 0; account != "" && depth < len(l.associations); depth++ {
 		fields := pairs(l.associations[association{account: account}])
 		holders, account = append(holders, holder{name: "the account " + account, fields: fields, isAncestor: true}), withoutNumber(fields["ParentAccount"])
+	}
+	for i := range holders {
+		holders[i].qos, holders[i].limitFactor = p.qos, cmp.Or(a.limitFactors[order[0]], a.limitFactors[order[len(order)-1]])
 	}
 	return holders
 }

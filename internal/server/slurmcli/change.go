@@ -82,10 +82,8 @@ func (c *Client) Submit(s bridge.Submission) error {
 		return err
 	}
 	_, err = c.submit(cmd)
-	switch {
-	case says(err, "SubmitJob", "job submit limit"):
-		return fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
-	case isFinal(err), says(err, passesLimit): // Slurm checks any other limit against the job alone.
+	// Slurm checks any other limit against the job alone.
+	if !errors.Is(err, bridge.ErrTooManyJobs) && (isFinal(err) || says(err, passesLimit)) {
 		return bridge.Refusal(err.Error())
 	}
 	return err
@@ -176,12 +174,14 @@ func (c *Client) sbatch(label string, args ...string) command {
 	if c.Partition != "" {
 		args = append(args, "--partition="+c.Partition)
 	}
-	return command{name: "sbatch", args: args, input: "#!/bin/sh\n"}
+	return command{name: "sbatch", args: args, input: batchjob.EmptyScript}
 }
 
 func (c *Client) submit(cmd command) (uint64, error) {
 	output, err := c.run(cmd)
-	if err != nil {
+	if says(err, "SubmitJob", "job submit limit") {
+		return 0, fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
+	} else if err != nil {
 		return 0, err
 	}
 	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")

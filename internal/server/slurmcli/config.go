@@ -147,7 +147,9 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if overTime := partition["OverTimeLimit"]; overTime != "" && overTime != "NONE" {
 		all["OverTimeLimit"] = overTime
 	}
-	all["ResumeTimeout"] = fmt.Sprint(resumeTimeout(all, partition, partitions))
+	for _, setting := range []string{"ResumeTimeout", "SuspendTimeout"} {
+		all[setting] = fmt.Sprint(powerTimeout(setting, all, partition, partitions))
+	}
 	tuning := readTuning(all.text("SchedulerParameters"))
 	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], partitions: nodes, Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),

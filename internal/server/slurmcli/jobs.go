@@ -49,7 +49,7 @@ const root = "root"
 
 // identify returns a job with its id, and with its label, user and name if it is the bridge's.
 func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
-	id := bridge.JobID{Number: uint64(r.number("JobID")), User: r["UserName"], Submitted: r.time("SubmitTime")}
+	id := r.jobID()
 	j := bridge.Job{ID: id.Number, Submitted: id.Submitted}
 	switch label := cmp.Or(known[id], c.labelOfJob(r)); {
 	case label == "":
@@ -61,20 +61,12 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	return j
 }
 
-// labelOfJob is "" for a job that only has the name of one of the bridge's, all of which have the root folder for their own.
-func (c *Client) labelOfJob(r record) string {
-	if r[folderField] != "/" {
-		return ""
-	}
-	return c.labelOf(r["Name"])
-}
-
 // readJob fills in a job, and reports whether it is the bridge's, or has or wants nodes of its partition.
 func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters bool) {
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
 	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
 	if j.Label != "" {
-		j.First = r.text("BatchHost")
+		j.First, j.QOS = r.text("BatchHost"), r.text("QOS")
 	}
 	if receipt := r.receipt(j.Label); receipt != nil {
 		j.Receipt, j.Pilot = receipt, readCopy(receipt.Job, r["admin_comment"])

@@ -16,6 +16,8 @@ const (
 	// deferTime is allowed if jobs start only in periodic passes, and gateTime for the pilot.
 	deferTime = 15 * time.Second
 	gateTime  = 12 * time.Second
+	// unboundedPowerTime is allowed for waking a node, or powering it down, if Slurm would wait for ever.
+	unboundedPowerTime = 30 * time.Minute
 )
 
 // leadTime adds up what comes between one job's limit and the next job's being at its gate.
@@ -29,7 +31,8 @@ func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
 		leadTime += deferTime
 	}
 	if all.text("ResumeProgram") != "" {
-		leadTime += all.seconds("ResumeTimeout")
+		// A node that has begun to power down must finish that first.
+		leadTime += all.seconds("SuspendTimeout") + all.seconds("ResumeTimeout")
 	}
 	return overrun, leadTime
 }
@@ -62,17 +65,23 @@ func readTuning(list string) record {
 	return tuning
 }
 
-// resumeTimeout returns the most seconds that a node of a partition may take to wake. It has the longest of all its partitions'.
-func resumeTimeout(all, home record, partitions string) int64 {
+// powerTimeout returns the most seconds that a node of a partition may take to wake or to power down. It has the longest of all its partitions'.
+func powerTimeout(setting string, all, home record, partitions string) int64 {
+	of := func(r record) int64 {
+		if r[setting] == "INFINITE" {
+			return int64(unboundedPowerTime.Seconds())
+		}
+		return r.number(setting)
+	}
 	names, _ := hostlist.Expand(home.text("Nodes")) // Slurm wrote it.
 	places := make(map[string]int32, len(names))
 	for n, name := range names {
 		places[name] = int32(n)
 	}
-	longest := cmp.Or(home.number("ResumeTimeout"), all.number("ResumeTimeout"))
+	longest := cmp.Or(of(home), of(all))
 	for line := range strings.Lines(partitions) {
-		if other := pairs(line); other.number("ResumeTimeout") > longest && other.nodes("Nodes", places) != nil {
-			longest = other.number("ResumeTimeout")
+		if other := pairs(line); of(other) > longest && other.nodes("Nodes", places) != nil {
+			longest = of(other)
 		}
 	}
 	return longest

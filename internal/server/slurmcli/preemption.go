@@ -27,7 +27,7 @@ type preemption struct {
 	outranks string
 }
 
-var qosFields = []string{"Name", "Preempt", "PreemptMode", "GraceTime", "PreemptExemptTime"}
+var qosFields = []string{"Name", "Preempt", "PreemptMode", "GraceTime", "PreemptExemptTime", "Flags", "UsageFactor", "LimitFactor"}
 
 // askQOSes returns those in the database, by name.
 func (c *Client) askQOSes(settings string) map[string]record {

@@ -44,20 +44,26 @@ func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 		return err
 	}
 	c.mu.Lock()
-	pulse, reaperAt := c.pulse, c.reaperAt
+	if c.pulse == nil || c.pulseAt.IsZero() {
+		c.pulseAt = time.Now()
+	}
+	pulse, pulseAt, reaperAt := c.pulse, c.pulseAt, c.reaperAt
 	c.mu.Unlock()
 	// The last reaper will have left if it found no pulse.
-	if err := c.beat(config, pulse, fmt.Sprint(int64(until.Seconds()))); err != nil {
+	switch err := c.beat(config, pulse, fmt.Sprint(int64(until.Seconds()))); {
+	case err != nil && pulse == nil:
+		return fmt.Errorf("%w: %w", bridge.ErrNoReaper, err)
+	case err != nil:
 		return err
-	} else if pulse != nil && time.Since(reaperAt) < reaperGap {
-		return c.checkReaper(pulse, reaperAt)
-	} else if config.barsRoot && sponsor.User == "" {
+	case pulse != nil && time.Since(reaperAt) < reaperGap:
+		return c.checkReaper(pulse, pulseAt)
+	case config.barsRoot && sponsor.User == "":
 		return nil
 	}
 	if err = c.startReaper(config, sponsor); err != nil {
-		reaperAt = time.Time{}
-	} else {
-		reaperAt = time.Now()
+		reaperAt, err = time.Time{}, fmt.Errorf("%w: %w", bridge.ErrNoReaper, err)
+	} else if reaperAt = time.Now(); pulse != nil {
+		err = c.checkReaper(pulse, pulseAt)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -74,14 +80,14 @@ func (c *Client) held(config *config, label string, args ...string) command {
 	return cmd
 }
 
-// checkReaper complains if no reaper has signed the pulse, well after one was called for.
-func (c *Client) checkReaper(pulse *bridge.Job, reaperAt time.Time) error {
-	if time.Since(reaperAt) < reaperDue {
+// checkReaper complains if no reaper has signed the pulse, well after that was made.
+func (c *Client) checkReaper(pulse *bridge.Job, made time.Time) error {
+	if time.Since(made) < reaperDue {
 		return nil
 	}
 	signed, err := c.isSigned(pulse)
 	if err == nil && !signed {
-		err = fmt.Errorf("the controller has run no reaper: it needs %s, and Slurm's commands in %s", c.Program, c.Commands)
+		err = fmt.Errorf("%w: it needs %s, and Slurm's commands in %s", bridge.ErrNoReaper, c.Program, c.Commands)
 	}
 	return err
 }
@@ -239,6 +245,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
 	fields := append([]string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
 	records, err := c.list("squeue", append(fields, folderField), "--all", "--states=all")
+	c.markNamesakes(records, nil)
 	for _, r := range records {
 		if receipt := r.receipt(c.labelOfJob(r)); receipt != nil {
 			guests[receipt.Job] = true

@@ -52,7 +52,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return err
 	})
 	asking.Go(func() (err error) {
-		jobs, err = c.list("squeue", slices.Concat(jobFields, config.victimFields(), config.noticeFields, []string{folderField}), "--all", "--states=all")
+		jobs, err = c.list("squeue", slices.Concat(jobFields, config.victimFields(), config.noticeFields, config.payerFields, []string{folderField}), "--all", "--states=all")
 		return err
 	})
 	asking.Go(func() (err error) {
@@ -66,6 +66,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
+	c.markNamesakes(jobs, known)
 	s := &bridge.Scan{Settings: config.Settings, Partial: partial, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
 	s.Leaves, nodes = config.leaves, config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))

@@ -43,8 +43,9 @@ type Client struct {
 	// refusesRoot is set if Check has found that Slurm takes no job of root's.
 	refusesRoot bool
 
-	// sleepers is for one scan at a time.
-	sleepers sleepers
+	// sleepers and namesakes are for one scan at a time.
+	sleepers  sleepers
+	namesakes map[bridge.JobID]bool
 	// listings has each by its fields. Mu guards what is in them.
 	listings sync.Map
 
@@ -53,9 +54,9 @@ type Client struct {
 	config *config
 	// last is the last scan, or nil.
 	last *bridge.Scan
-	// pulse is the job that KeepAlive keeps, or nil, and reaperAt when it last called for a reaper.
-	pulse    *bridge.Job
-	reaperAt time.Time
+	// pulse is the job that KeepAlive keeps, or nil. It has done so since pulseAt, and last called for a reaper at reaperAt.
+	pulse             *bridge.Job
+	pulseAt, reaperAt time.Time
 }
 
 var _ bridge.Slurm = (*Client)(nil)

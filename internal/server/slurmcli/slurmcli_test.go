@@ -43,6 +43,8 @@ func TestLeadFollowsFromSlurmsSettings(t *testing.T) {
 		"SchedulerParameters = bf_continue,defer,batch_sched_delay=20":   107,
 		"SchedulerParameters = Defer_Batch":                              90,
 		"ResumeProgram = /usr/local/bin/wake\nResumeTimeout = 600 sec\n": 675,
+		"ResumeProgram = /wake\nResumeTimeout = INFINITE\n":              1875,
+		"ResumeProgram = /wake\nResumeTimeout = 60\nSuspendTimeout = 30": 165,
 	} {
 		if read := parse(&Client{}, settings, usualPartition); read.LeadTime != time.Duration(want)*time.Second || read.Obstacles != nil {
 			t.Errorf("with %q the lead is %v, want %d s; the obstacles are %q", settings, read.LeadTime, want, read.Obstacles)

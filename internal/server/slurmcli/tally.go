@@ -108,6 +108,13 @@ func readEntry(entry string) (resource string, most, used float64, set bool) {
 }
 
 func (t tally) limit(kind kindOfLimit, h holder, field, resource string, most, used float64) bridge.Limit {
+	if h.limitFactor != 0 && !h.isQOS && kind.measure == inResources {
+		most = math.Floor(most * h.limitFactor)
+	}
+	usageFactor, has := t.usageFactors[h.qos]
+	if !has {
+		usageFactor = 1
+	}
 	l := bridge.Limit{Name: h.describe(field, resource), Most: most, Used: used, Shared: kind.shared, Spent: kind.spent}
 	l.Need = func(class int, nodes int32, limit time.Duration) float64 {
 		each := t.amount(resource, t.classes[class])
@@ -122,7 +129,7 @@ func (t tally) limit(kind kindOfLimit, h holder, field, resource string, most, u
 		case kind.measure == inResourcesOfANode:
 			return each
 		case kind.measure == inResourceMinutes:
-			return all * limit.Minutes()
+			return all * math.Floor(limit.Minutes()*usageFactor)
 		case kind.measure == inLeastResources:
 			return -all
 		default:

@@ -1,0 +1,86 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/slurmlocal"
+	"tutti/internal/lab/trace"
+)
+
+// awaitReason fails if the workflow ends first.
+func (s *bridgedSite) awaitReason(id uint64, words string) {
+	s.Helper()
+	s.eventually("a reason with "+words, func() bool {
+		job, _ := s.client.Peek(s.ctx, id) // It is refused while the bridge is away.
+		if job.GetEnded() != 0 {
+			s.Fatalf("it is %v", job.Summary)
+		}
+		return strings.Contains(job.GetSummary().GetReason(), words)
+	})
+}
+
+func TestBridgeFailsNoPieceUntilItKnowsWhatItsQOSAllows(t *testing.T) {
+	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=qos", "PartitionName=brief Nodes=ALL MaxTime=1")
+	s.addToAccounts(1, "add qos long Flags=PartitionTimeLimit", "add account land", "add user "+owner+" account=land qos=long DefaultQOS=long")
+	s.signal("slurmdbd", syscall.SIGSTOP)
+	check(t, s.kill(ash, trace.AllReplicas)())
+	named, byDefault := s.submit(s.charged("true", 1, "", "brief", "long")).Id, s.submit(s.charged("true", 1, "", "brief", "")).Id
+	s.awaitReason(named, "database has yet to say")
+	s.signal("slurmdbd", syscall.SIGCONT)
+	s.finish(named, tuttiv1.State_STATE_COMPLETED)
+	s.finish(byDefault, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeCountsAQOSsFactors(t *testing.T) {
+	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=safe,qos")
+	s.addToAccounts(2, "add qos double LimitFactor=2", "add qos cheap UsageFactor=0.1",
+		"add account narrow GrpTRES=node=1", "add account poor GrpTRESRunMins=node=5", "add user "+owner+" account=narrow,poor qos=normal,double,cheap")
+	check(t, s.kill(ash, trace.AllReplicas)()) // The bridge reads Slurm's settings afresh.
+	long := s.charged("true", 1, "poor", "", "cheap")
+	long.Limit = 1200
+	for _, job := range []*tuttiv1.Summary{s.submit(s.charged("true", 2, "narrow", "", "double")), s.submit(long)} {
+		s.finish(job.Id, tuttiv1.State_STATE_COMPLETED)
+	}
+}
+
+func TestBridgePromisesNothingMoreWhileItHasNoReaper(t *testing.T) {
+	t.Parallel()
+	s := emptyBridgedSite(t)
+	s.slurms[ash] = startSlurm(t, "ash")
+	tutti := program(t, `[ $1 = reaper ] && exit 1; exec `+s.work+`/tutti "$@"`)
+	s.up("name = 'bridged'\n" + s.slurms[ash].SiteTable() + "program = '" + tutti + "'\n[[cluster]]\nname = 'birch'\n[[cluster.nodes]]\nnames = 'birch[1-3]'\ncpus = 1\nmemory = '1G'\n")
+	s.promise(s.workflow("true", "true"), time.Hour)
+	time.Sleep(55 * time.Second)
+	s.awaitReason(s.submit(s.workflow("true", "true")).Id, "runs no reaper")
+	s.keepsItsReservation(time.Second)
+	check(t, os.WriteFile(tutti, []byte("#!/bin/sh\nexec "+s.work+`/tutti "$@"`), 0o755))
+	check(t, s.kill(ash, trace.AllReplicas)()) // A new leader calls for one at once.
+	s.finish(s.submit(s.workflow("true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeKeepsAStartOnOtherNodesThanOneThatStaysCompleting(t *testing.T) {
+	epilog := program(t, `while [ -e $0-$SLURMD_NODENAME ]; do sleep 0.1; done`)
+	t.Parallel()
+	s := emptyBridgedSite(t)
+	s.slurms[ash] = startSlurm(t, "ash", "Epilog="+epilog)
+	s.up("name = 'bridged'\n" + s.table(ash) + "lead = '75s'\n[[cluster]]\nname = 'birch'\n[[cluster.nodes]]\nnames = 'birch[1-3]'\ncpus = 1\nmemory = '1G'\n")
+	check(t, os.WriteFile(epilog+"-ash1", nil, 0o644))
+	s.slurm(ash, "scontrol", "update", "NodeName=ash3", "State=DRAIN", "Reason=later")
+	other := s.slurm(ash, "sbatch", "--parsable", "--nodelist=ash1", "--time=1", "--output=/dev/null", "--wrap=sleep 600")
+	s.eventually("its start", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=R") != "" })
+	spec := s.workflow(stamp, stamp)
+	spec.FixedStart = true
+	id := s.submit(spec).Id
+	start := timeOf(s.await(id, "a promise", inState(tuttiv1.State_STATE_PROMISED)).Summary.Start)
+	s.slurm(ash, "scontrol", "update", "NodeName=ash3", "State=RESUME")
+	time.Sleep(time.Until(start.Add(-70 * time.Second)))
+	s.slurm(ash, "scancel", "--quiet", other)
+	s.wantFirstStartKept(id)
+}
