@@ -18,7 +18,7 @@ import (
 func (s *bridgedSite) awaitReason(id uint64, words string) {
 	s.Helper()
 	s.eventually("a reason with "+words, func() bool {
-		job, _ := s.client.Peek(s.ctx, id) // It is refused while the bridge is away.
+		job, _ := s.client.Get(s.ctx, id) // It is refused while the bridge is away.
 		if job.GetEnded() != 0 {
 			s.Fatalf("it is %v", job.Summary)
 		}
@@ -40,7 +40,7 @@ func TestBridgeFailsNoPieceUntilItKnowsWhatItsQOSAllows(t *testing.T) {
 
 func TestBridgeCountsAQOSsFactors(t *testing.T) {
 	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=safe,qos")
-	s.addToAccounts(2, "add qos double LimitFactor=2", "add qos cheap UsageFactor=0.1",
+	s.addToAccounts(2, "add qos double LimitFactor=2", "add qos cheap UsageFactor=0.1 Flags=UsageFactorSafe",
 		"add account narrow GrpTRES=node=1", "add account poor GrpTRESRunMins=node=5", "add user "+owner+" account=narrow,poor qos=normal,double,cheap")
 	check(t, s.kill(ash, trace.AllReplicas)()) // The bridge reads Slurm's settings afresh.
 	long := s.charged("true", 1, "poor", "", "cheap")

@@ -160,7 +160,9 @@ type Guest struct {
 	// Idle is set while one that has run has nothing queued, held or running.
 	Idle bool `protobuf:"varint,13,opt,name=idle,proto3" json:"idle,omitempty"`
 	// Underway is the last report of an attempt that has started and has no charge yet. A restore may erase that from the cluster.
-	Underway      *wire.Report `protobuf:"bytes,14,opt,name=underway,proto3" json:"underway,omitempty"`
+	Underway *wire.Report `protobuf:"bytes,14,opt,name=underway,proto3" json:"underway,omitempty"`
+	// WrittenOff says why this site has closed its record without its home's word, if it has. It can then run only as another guest.
+	WrittenOff    string `protobuf:"bytes,15,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Guest) GetUnderway() *wire.Report {
 	return nil
 }
 
+func (x *Guest) GetWrittenOff() string {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return ""
+}
+
 // Remote is a cluster that the partner has offered at some time.
 type Partnership_Remote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -425,7 +434,7 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\fonce_offered\x18\b \x03(\tR\vonceOffered\x1aQ\n" +
 	"\x06Remote\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x121\n" +
-	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xa5\x04\n" +
+	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xc6\x04\n" +
 	"\x05Guest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\x05R\apartner\x12\x14\n" +
@@ -442,7 +451,9 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\texit_code\x18\f \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\barchived\x18\xe0\x03 \x01(\bR\barchived\x12\x12\n" +
 	"\x04idle\x18\r \x01(\bR\x04idle\x12.\n" +
-	"\bunderway\x18\x0e \x01(\v2\x12.tutti.wire.ReportR\bunderway\x1aE\n" +
+	"\bunderway\x18\x0e \x01(\v2\x12.tutti.wire.ReportR\bunderway\x12\x1f\n" +
+	"\vwritten_off\x18\x0f \x01(\tR\n" +
+	"writtenOff\x1aE\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
 	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSecondsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"

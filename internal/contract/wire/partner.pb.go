@@ -333,6 +333,7 @@ type News struct {
 	//	*News_News
 	//	*News_Closed
 	//	*News_Dismissal_
+	//	*News_Instalment
 	Body          isNews_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -416,6 +417,15 @@ func (x *News) GetDismissal() *News_Dismissal {
 	return nil
 }
 
+func (x *News) GetInstalment() *Inventory {
+	if x != nil {
+		if x, ok := x.Body.(*News_Instalment); ok {
+			return x.Instalment
+		}
+	}
+	return nil
+}
+
 type isNews_Body interface {
 	isNews_Body()
 }
@@ -433,11 +443,18 @@ type News_Dismissal_ struct {
 	Dismissal *News_Dismissal `protobuf:"bytes,5,opt,name=dismissal,proto3,oneof"`
 }
 
+type News_Instalment struct {
+	// Instalment has some of the reports of the Inventory that is to follow, if that is too large for one message.
+	Instalment *Inventory `protobuf:"bytes,6,opt,name=instalment,proto3,oneof"`
+}
+
 func (*News_News) isNews_Body() {}
 
 func (*News_Closed) isNews_Body() {}
 
 func (*News_Dismissal_) isNews_Body() {}
+
+func (*News_Instalment) isNews_Body() {}
 
 // Cluster is one whose clock is in step with the host's. Its news may be late by lag.
 type HostTime_Cluster struct {
@@ -570,13 +587,16 @@ const file_tutti_wire_partner_proto_rawDesc = "" +
 	"\x05Order\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aopening\x18\x02 \x01(\x04R\aopening\x12)\n" +
-	"\x05order\x18\x03 \x01(\v2\x13.tutti.wire.ToChildR\x05order\"\xfb\x01\n" +
+	"\x05order\x18\x03 \x01(\v2\x13.tutti.wire.ToChildR\x05order\"\xb4\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aopening\x18\x02 \x01(\x04R\aopening\x12*\n" +
 	"\x04news\x18\x03 \x01(\v2\x14.tutti.wire.ToParentH\x00R\x04news\x12\x18\n" +
 	"\x06closed\x18\x04 \x01(\bH\x00R\x06closed\x12:\n" +
-	"\tdismissal\x18\x05 \x01(\v2\x1a.tutti.wire.News.DismissalH\x00R\tdismissal\x1a5\n" +
+	"\tdismissal\x18\x05 \x01(\v2\x1a.tutti.wire.News.DismissalH\x00R\tdismissal\x127\n" +
+	"\n" +
+	"instalment\x18\x06 \x01(\v2\x15.tutti.wire.InventoryH\x00R\n" +
+	"instalment\x1a5\n" +
 	"\tDismissal\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\x06\n" +
@@ -606,22 +626,24 @@ var file_tutti_wire_partner_proto_goTypes = []any{
 	(*tuttiv1.Terms)(nil),    // 7: tutti.v1.Terms
 	(*ToChild)(nil),          // 8: tutti.wire.ToChild
 	(*ToParent)(nil),         // 9: tutti.wire.ToParent
+	(*Inventory)(nil),        // 10: tutti.wire.Inventory
 }
 var file_tutti_wire_partner_proto_depIdxs = []int32{
-	7, // 0: tutti.wire.ToPartner.terms:type_name -> tutti.v1.Terms
-	1, // 1: tutti.wire.ToPartner.ask_time:type_name -> tutti.wire.AskTime
-	2, // 2: tutti.wire.ToPartner.time:type_name -> tutti.wire.HostTime
-	3, // 3: tutti.wire.ToPartner.order:type_name -> tutti.wire.Order
-	4, // 4: tutti.wire.ToPartner.news:type_name -> tutti.wire.News
-	5, // 5: tutti.wire.HostTime.in_step:type_name -> tutti.wire.HostTime.Cluster
-	8, // 6: tutti.wire.Order.order:type_name -> tutti.wire.ToChild
-	9, // 7: tutti.wire.News.news:type_name -> tutti.wire.ToParent
-	6, // 8: tutti.wire.News.dismissal:type_name -> tutti.wire.News.Dismissal
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: tutti.wire.ToPartner.terms:type_name -> tutti.v1.Terms
+	1,  // 1: tutti.wire.ToPartner.ask_time:type_name -> tutti.wire.AskTime
+	2,  // 2: tutti.wire.ToPartner.time:type_name -> tutti.wire.HostTime
+	3,  // 3: tutti.wire.ToPartner.order:type_name -> tutti.wire.Order
+	4,  // 4: tutti.wire.ToPartner.news:type_name -> tutti.wire.News
+	5,  // 5: tutti.wire.HostTime.in_step:type_name -> tutti.wire.HostTime.Cluster
+	8,  // 6: tutti.wire.Order.order:type_name -> tutti.wire.ToChild
+	9,  // 7: tutti.wire.News.news:type_name -> tutti.wire.ToParent
+	6,  // 8: tutti.wire.News.dismissal:type_name -> tutti.wire.News.Dismissal
+	10, // 9: tutti.wire.News.instalment:type_name -> tutti.wire.Inventory
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_partner_proto_init() }
@@ -641,6 +663,7 @@ func file_tutti_wire_partner_proto_init() {
 		(*News_News)(nil),
 		(*News_Closed)(nil),
 		(*News_Dismissal_)(nil),
+		(*News_Instalment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -28,7 +28,7 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 	defer term.Gather()()
 	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0, Partial: how.stateless}
 	if !s.everywhere() {
-		filter.Schedulers = append(slices.Clone(s.clusters), site.ParentName)
+		filter.Schedulers = append(slices.DeleteFunc(slices.Clone(s.clusters), isPartners), site.ParentName)
 		filter.Clusters = s.clusters
 	}
 	if len(s.references) > 0 {

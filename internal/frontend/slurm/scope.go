@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/text/suggest"
 )
 
@@ -18,6 +20,8 @@ type scope struct {
 	named, partitions list
 	// overridden is set if the variable does not count.
 	overridden bool
+	// ofJobs is set if it picks jobs, which may be on partners' clusters, and not nodes.
+	ofJobs bool
 	// all is set by settle for -M all, which takes in partners' clusters too.
 	all bool
 	// clusters is set by settle, in the site's order, if any option was given.
@@ -51,12 +55,29 @@ func (s *scope) settle(ctx context.Context, c *command) error {
 		s.named, s.all = known, true
 	}
 	for _, name := range slices.Concat(s.named, s.partitions) {
-		if !slices.Contains(known, name) {
+		switch {
+		case slices.Contains(known, name):
+		case s.ofJobs && c.isOffered(ctx, name):
+			known = append(slices.Clip(known), name)
+		default:
 			return fmt.Errorf("no cluster or partition is named %.80q%s", name, suggest.Hint(name, known))
 		}
 	}
 	s.clusters = slices.DeleteFunc(slices.Clone(known), func(name string) bool { return !s.admits(name) })
 	return nil
+}
+
+func isPartners(cluster string) bool { return strings.Contains(cluster, "/") }
+
+// isOffered reports whether a partner may offer a cluster. If the parent is away, the listing fails and says so.
+func (c *command) isOffered(ctx context.Context, name string) bool {
+	if !isPartners(name) {
+		return false
+	}
+	partners, err := c.Partners(ctx, &tuttiv1.PartnersRequest{})
+	return err != nil || slices.ContainsFunc(partners, func(p *tuttiv1.Partner) bool {
+		return slices.ContainsFunc(p.Terms.GetClusters(), func(c *tuttiv1.Terms_Cluster) bool { return p.Name+"/"+c.Name == name })
+	})
 }
 
 // sections prints a table for each cluster that -M names, or else one for all.

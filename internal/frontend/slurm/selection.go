@@ -91,6 +91,7 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	if s.hosts, err = hostSet(s.nodeLists); err != nil {
 		return err
 	}
+	s.ofJobs = true
 	return s.scope.settle(ctx, c)
 }
 
@@ -99,7 +100,7 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 // must find its jobs.
 func (s *selection) widen(ctx context.Context, c *command) {
 	foreign := func(name string) bool {
-		return !slices.Contains(c.ClusterNames(), name) && !slices.Contains(c.AllClusters(ctx), name)
+		return !slices.Contains(c.ClusterNames(), name) && !slices.Contains(c.AllClusters(ctx), name) && !c.isOffered(ctx, name)
 	}
 	if i := slices.IndexFunc(s.partitions, foreign); i >= 0 {
 		c.say("warning", fmt.Sprintf("the partition %.80q is no cluster, so jobs of every partition are shown", s.partitions[i]))

@@ -108,6 +108,8 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 		err = errMalformed
 	case g.row.Dismissed != "":
 		err = errors.New(dismissedByHost)
+	case g.row.WrittenOff != "" && len(g.attempts) > 0:
+		err = errNotYetForgotten
 	default:
 		err = l.affords(g, part, part.CandidateOf != 0 && g.ways[l.localID(part.Job)] == nil)
 	}
@@ -127,6 +129,8 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 	}
 	if g == nil {
 		g = l.newGuest(sent.User, part)
+	} else if g.row.WrittenOff != "" {
+		g = g.succeed(part)
 	}
 	return g, g.queue(part), nil
 }

@@ -170,10 +170,8 @@ func (g *guest) tellIfParted() {
 }
 
 func (g *guest) tellDismissal() {
-	if g.state == open {
-		dismissal := &wire.News_Dismissal{Job: g.row.HomeJob, Reason: dismissedByHost}
-		g.env.Send(g.peer(), g.wrap(&wire.News{Body: &wire.News_Dismissal_{Dismissal: dismissal}}))
-	}
+	dismissal := &wire.News_Dismissal{Job: g.row.HomeJob, Reason: dismissedByHost}
+	g.post(g.env.Send, &wire.News{Body: &wire.News_Dismissal_{Dismissal: dismissal}})
 }
 
 // dismissedByHost is all that a home is told. The row's reason may name one of this site's admins.
@@ -222,7 +220,10 @@ func (g *guest) finished() bool {
 
 // closeIfOver ends a guest of which nothing is left. The parent answers any later word of its id, as of any that it does not know.
 func (g *guest) closeIfOver() {
-	if g.reckon(); g.byID[g.row.Id] != g || !g.finished() {
+	if g.reckon(); g.byID[g.row.Id] != g {
+		return
+	} else if !g.finished() {
+		g.writeOffIfForsaken()
 		return
 	}
 	if len(g.attempts) > 0 || !g.withdrawn {
@@ -242,7 +243,7 @@ func (g *guest) closeIfOver() {
 
 // archive enters the guest in the history, or corrects it there, and reports whether it was worth that.
 func (g *guest) archive() bool {
-	if len(g.row.Charges) == 0 && g.row.Dismissed == "" {
+	if len(g.row.Charges) == 0 && g.row.Dismissed+g.row.WrittenOff == "" || g.row.WrittenOff != "" && g.row.Archived {
 		return false
 	}
 	g.parent.ArchiveGuest(g.finalJob(), g.row.Archived)

@@ -29,7 +29,7 @@ func (l *link) hold(sent *wire.Hold) {
 
 func (g *guest) hold(sent *wire.Hold) bool {
 	part, err := g.vet(sent.Part)
-	if err != nil || part.CandidateOf != 0 || part.Evicts != g.row.Part.Evicts || sent.Part.User != g.row.HomeUser || g.row.Dismissed != "" {
+	if err != nil || part.CandidateOf != 0 || part.Evicts != g.row.Part.Evicts || sent.Part.User != g.row.HomeUser || g.row.Dismissed+g.row.WrittenOff != "" {
 		return false
 	}
 	m := crossing.Copy(g.rules, sent, crossing.Conversion{})

@@ -40,12 +40,12 @@ type home struct {
 	lingering use
 
 	presence presence
-	// lostAt is when it was last present, and lapse fires a lease after that.
-	lostAt   core.Time
-	lapse    timers.Timer
-	toldTime core.Time
-	inbox    inbox
-	round    round
+	// lostAt is when it was last present, and lapse fires a lease after that. Absence fires once its guests are forsaken.
+	lostAt         core.Time
+	lapse, absence timers.Timer
+	toldTime       core.Time
+	inbox          inbox
+	round          round
 	// mostPriority is what the offer granted when it was last followed.
 	mostPriority int32
 }
@@ -151,6 +151,7 @@ func (h *Host) AskTime(partner int, m *wire.AskTime) {
 	if o.presence == greeting {
 		o.presence = present
 		h.timers.Stop(&o.lapse)
+		h.timers.Stop(&o.absence)
 		for _, l := range o.links {
 			l.recount()
 		}
@@ -166,6 +167,7 @@ func (o *home) lose(since core.Time) {
 		l.doubtAll()
 	}
 	o.timers.Set(&o.lapse, since.Add(core.LinkLease), o.tendAll)
+	o.timers.Set(&o.absence, since.Add(forsakenAfter), o.tendAll)
 }
 
 // lapsed reports whether the home has been away for so long that nothing is to be kept for it.

@@ -47,6 +47,9 @@ type link struct {
 	doorway doorway
 	// outbox has the orders that wait for a row to be saved, and those behind them.
 	outbox []outgoing
+	// unsent has the instalments of an inventory that await their turns, and the news behind them.
+	unsent         []*wire.News
+	nextInstalment timers.Timer
 }
 
 type outgoing struct {
@@ -61,7 +64,7 @@ func (l *link) takes(m *wire.Order) bool {
 }
 
 func (l *link) add(row *rows.Guest) *guest {
-	g := &guest{link: l, row: row, ways: map[uint64]*way{}, attempts: map[uint32]*attempt{}, withdrawn: row.Idle, final: row.Archived}
+	g := &guest{link: l, row: row, ways: map[uint64]*way{}, attempts: map[uint32]*attempt{}, withdrawn: row.Idle, final: row.Archived && row.WrittenOff == ""}
 	l.guests[row.HomeJob], l.byID[row.Id] = g, g
 	g.reckon()
 	return g
@@ -107,15 +110,14 @@ func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
 }
 
 func (l *link) carry(send func(core.Peer, *wire.Message), m *wire.ToParent) {
-	if l.state == open {
-		send(l.peer(), l.wrap(&wire.News{Body: &wire.News_News{News: m}}))
-	}
+	l.post(send, &wire.News{Body: &wire.News_News{News: m}})
 }
 
 func (l *link) close() {
 	if l.state == open {
 		l.env.Send(l.peer(), l.wrap(&wire.News{Body: &wire.News_Closed{Closed: true}}))
 		l.doorway.clear()
+		l.dropUnsent()
 		for _, g := range sorted(l.guests) {
 			g.mentioned = false
 			g.reckon()
@@ -162,7 +164,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 	if l.presence == present {
 		l.openings++
 		l.state, l.opening = open, l.openings
-		l.tell(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: own}})
+		l.tellInventory(own)
 		if traits := l.child.traits; traits != nil {
 			l.tell(&wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
 		}

@@ -51,6 +51,8 @@ type rig struct {
 	overhead time.Duration
 	// runtime, unless it is zero, is put in the tasks that the child is sent.
 	runtime time.Duration
+	// recounted, if it is set, changes each of the child's inventories.
+	recounted func(*wire.Inventory)
 	// abroad has what it has sent to the partner, until a test takes that.
 	abroad []*wire.Message
 }
@@ -148,6 +150,9 @@ func (r *rig) deliver(from core.Peer, sent coretest.Sent) {
 	}
 	for _, task := range sent.Message.GetToChild().GetHold().GetTasks() {
 		task.Runtime = cmp.Or(int64(r.runtime), task.Runtime)
+	}
+	if inventory := sent.Message.GetToParent().GetInventory(); inventory != nil && r.recounted != nil {
+		r.recounted(inventory)
 	}
 	if sent.To == homePeer {
 		r.abroad = append(r.abroad, sent.Message)

@@ -74,6 +74,8 @@ func (g *guest) tend() {
 	parts := g.partnership.State == tuttiv1.Partner_STATE_ENDED && !g.finished() && g.row.State != tuttiv1.State_STATE_COMPLETED
 	if (g.active() || parts) && (g.forbidden() || g.excess) {
 		g.dismiss(g.whyNoLonger())
+	} else if g.forbidden() {
+		g.writeOff(g.whyNoLonger())
 	}
 	if g.closeIfOver(); g.byID[g.row.Id] != g {
 		return

@@ -15,7 +15,7 @@ import (
 
 // Job describes a live guest, or returns nil.
 func (h *Host) Job(id uint64) *tuttiv1.Job {
-	if g := h.byID[id]; g != nil {
+	if g := h.byID[id]; g != nil && g.row.WrittenOff == "" {
 		return g.job()
 	}
 	return nil
@@ -24,15 +24,21 @@ func (h *Host) Job(id uint64) *tuttiv1.Job {
 // Summaries describes the live guests that a listing admits, in order.
 func (h *Host) Summaries(admits func(id uint64, user string) bool) (all []*tuttiv1.Summary) {
 	for _, g := range sorted(h.byID) {
-		if admits(g.row.Id, g.row.Part.User) && !g.finished() {
+		if admits(g.row.Id, g.row.Part.User) && !g.over() {
 			all = append(all, g.job().Summary)
 		}
 	}
 	return all
 }
 
-// Cancel ends a live guest.
-func (h *Host) Cancel(id uint64, reason string) { h.byID[id].dismiss(reason) }
+// Cancel ends a live guest. One that has completed here keeps that verdict, and only cannot run again.
+func (h *Host) Cancel(id uint64, reason string) {
+	g := h.byID[id]
+	if !g.active() && g.row.State == tuttiv1.State_STATE_COMPLETED {
+		g.writeOff(reason)
+	}
+	g.dismiss(reason)
+}
 
 // GuestComment begins the comment of every guest.
 const GuestComment = "a guest: job "
@@ -47,7 +53,7 @@ func (g *guest) bareJob() *tuttiv1.Job {
 }
 
 func (g *guest) job() *tuttiv1.Job {
-	if g.finished() {
+	if g.over() {
 		return g.finalJob()
 	}
 	job := g.bareJob()
@@ -106,8 +112,10 @@ func (g *guest) finalJob() *tuttiv1.Job {
 	job, row, now := g.bareJob(), g.row, g.env.Now().Seconds()
 	s := job.Summary
 	s.State, s.Recorded, s.NodeSeconds = cmp.Or(row.State, tuttiv1.State_STATE_CANCELLED), now, row.Earlier
-	if row.Dismissed != "" {
+	if row.WrittenOff == "" && row.Dismissed != "" {
 		s.State, s.Reason = tuttiv1.State_STATE_CANCELLED, row.Dismissed
+	} else if s.State == tuttiv1.State_STATE_CANCELLED {
+		s.Reason = row.WrittenOff
 	}
 	for _, charge := range row.Charges {
 		s.NodeSeconds += charge.NodeSeconds

@@ -78,6 +78,8 @@ type partner struct {
 	// overstaying is set once the farewell goes on only for a grace.
 	overstaying bool
 	meter       meter
+	// gathered adds up the weights of its clusters' gatherings.
+	gathered int
 }
 
 // New returns a desk with no partnerships. The caller runs the timers.
@@ -174,6 +176,7 @@ func (d *Desk) Disconnected(peer core.Peer) bool {
 	d.Host.Disconnected(peer.Partner())
 	for _, saved := range p.row.Remotes {
 		d.remotes[int(saved.Group)].close()
+		d.remotes[int(saved.Group)].dropGathered()
 	}
 	d.timers.Stop(&p.clock.next)
 	p.clock = clock{}

@@ -26,6 +26,8 @@ type remote struct {
 	// steady says that the cluster's clock is in step with its site's, and heard is when that last had all its news.
 	steady bool
 	heard  core.Time
+
+	gathering gathering
 }
 
 func toPartner(m *wire.ToPartner) *wire.Message {
@@ -109,6 +111,9 @@ func (r *remote) close() {
 }
 
 func (r *remote) hear(m *wire.News) {
+	if m = r.gather(m); m == nil {
+		return
+	}
 	if m.GetNews().GetInventory() != nil && r.clock.measured != 0 {
 		r.close()
 		r.opening = m.Opening

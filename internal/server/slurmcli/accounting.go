@@ -55,7 +55,7 @@ func (c *Client) readQOSFlags(a *accounting) {
 	a.usageFactors, a.limitFactors = map[string]float64{}, map[string]float64{}
 	for name, qos := range readQOSes(c.listQOSes(qosFields...)) {
 		has := func(flag string) bool { return strings.Contains(qos["Flags"], flag) }
-		if factor, err := strconv.ParseFloat(qos["UsageFactor"], 64); err == nil && (factor < 1 || has("UsageFactorSafe")) {
+		if factor, err := strconv.ParseFloat(qos["UsageFactor"], 64); err == nil && a.safe && has("UsageFactorSafe") {
 			a.usageFactors[name] = factor
 		}
 		if factor, _ := strconv.ParseFloat(qos["LimitFactor"], 64); factor > 0 { // Most have none.
