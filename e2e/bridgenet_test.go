@@ -52,3 +52,16 @@ func TestBridgeStartsAPieceThoughItsLeaderIsCutOffFromTheNodes(t *testing.T) {
 	}
 	s.wantJointStart(s.finish(s.submit(s.workflow(stamp, stamp)).Id, tuttiv1.State_STATE_COMPLETED))
 }
+
+func TestBridgeLetsATaskOnAnotherMachineRequeueItsJob(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	const first = "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n"
+	id := s.submit(s.workflow(first+"srun --relative=1 -N1 -n1 "+s.work+"/tutti requeue 2> said; exit 0", first+"sleep 10")).Id
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 2 {
+		t.Errorf("it ran once, and was told: %s", s.read("said"))
+	}
+}

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,8 +56,8 @@ func TestBridgePromisesNothingMoreWhileItHasNoReaper(t *testing.T) {
 	s := emptyBridgedSite(t)
 	s.slurms[ash] = startSlurm(t, "ash")
 	tutti := program(t, `[ $1 = reaper ] && exit 1; exec `+s.work+`/tutti "$@"`)
-	s.up("name = 'bridged'\n" + s.slurms[ash].SiteTable() + "program = '" + tutti + "'\n[[cluster]]\nname = 'birch'\n[[cluster.nodes]]\nnames = 'birch[1-3]'\ncpus = 1\nmemory = '1G'\n")
-	s.promise(s.workflow("true", "true"), time.Hour)
+	s.up("name = 'bridged'\n" + s.slurms[ash].SiteTable() + "program = '" + tutti + "'\n" + ownBirch)
+	s.promise(s.workflow("true", "true"), 15*time.Minute)
 	time.Sleep(55 * time.Second)
 	s.awaitReason(s.submit(s.workflow("true", "true")).Id, "runs no reaper")
 	s.keepsItsReservation(time.Second)
@@ -70,7 +71,7 @@ func TestBridgeKeepsAStartOnOtherNodesThanOneThatStaysCompleting(t *testing.T) {
 	t.Parallel()
 	s := emptyBridgedSite(t)
 	s.slurms[ash] = startSlurm(t, "ash", "Epilog="+epilog)
-	s.up("name = 'bridged'\n" + s.table(ash) + "lead = '75s'\n[[cluster]]\nname = 'birch'\n[[cluster.nodes]]\nnames = 'birch[1-3]'\ncpus = 1\nmemory = '1G'\n")
+	s.up("name = 'bridged'\n" + s.table(ash) + "lead = '75s'\n" + ownBirch)
 	check(t, os.WriteFile(epilog+"-ash1", nil, 0o644))
 	s.slurm(ash, "scontrol", "update", "NodeName=ash3", "State=DRAIN", "Reason=later")
 	other := s.slurm(ash, "sbatch", "--parsable", "--nodelist=ash1", "--time=1", "--output=/dev/null", "--wrap=sleep 600")
@@ -83,4 +84,21 @@ func TestBridgeKeepsAStartOnOtherNodesThanOneThatStaysCompleting(t *testing.T) {
 	time.Sleep(time.Until(start.Add(-70 * time.Second)))
 	s.slurm(ash, "scancel", "--quiet", other)
 	s.wantFirstStartKept(id)
+}
+
+func TestBridgeFailsAPieceThatItsPartitionOrAPluginRefuses(t *testing.T) {
+	t.Parallel()
+	s := emptyBridgedSite(t)
+	c := startSlurm(t, "ash", "PartitionName=kept Nodes=ALL ReqResv=YES", "PartitionName=vetted Nodes=ALL")
+	s.slurms[ash] = c
+	check(t, os.WriteFile(filepath.Join(filepath.Dir(c.Conf), "job_submit.lua"), []byte(`function slurm_job_modify() return slurm.SUCCESS end
+function slurm_job_submit(job) return job.partition == "vetted" and slurm.ERROR or slurm.SUCCESS end
+`), 0o644))
+	check(t, os.WriteFile(c.Conf, append(must(os.ReadFile(c.Conf))(t), "JobSubmitPlugins=lua\n"...), 0o644))
+	s.signal(slurmlocal.Controller, syscall.SIGKILL)
+	check(t, c.Revive(slurmlocal.Controller))
+	s.up("name = 'bridged'\n" + s.table(ash) + ownBirch)
+	for _, partition := range []string{"kept", "vetted"} {
+		s.finish(s.submit(s.charged("true", 1, "", partition, "")).Id, tuttiv1.State_STATE_FAILED)
+	}
 }

@@ -24,9 +24,10 @@ func TestReportsListAJobAtAPartner(t *testing.T) {
 	join(home, host, time.Millisecond)
 	host.offer(home)
 	id := fmt.Sprint(home.running(home.across(host, "sleep 60", "sleep 60")).Summary.Id)
-	for _, line := range []string{"sacct", "scontrol show job", "squeue -o %i,%C"} {
+	for _, line := range []string{"sacct", "scontrol show job", "squeue -o %i,%C", "sacct -M coast/petrel", "squeue -M ash,coast/petrel"} {
 		home.sh.shows(home.says(0, strings.Fields(line)...), id)
 	}
+	home.sh.shows(home.says(1, "sacct", "-M", "coast/patrol"), "no cluster")
 }
 
 func TestSacctFindsAJobThatMissedItsDeadlineByItsState(t *testing.T) {

@@ -8,6 +8,8 @@
 
 The first version did not wait for a partner that was away at that moment, as in an election. The second wrote one off after 25 s, and dependents then started beside the guest. Now they wait until its limit and grace are surely over.
 
-**Still open.** A host that never hears of the end cannot tell it from an outage, after which the home may have the guest run again. So the guest enters its history only when its admin cancels it. `TestAGuestIsBilledThoughItsHomeNeverReturns` is expected to fail.
+**A host that never hears.** It cannot tell the end from an outage, after which the home may have the guest run again. So it need not tell: after 30 minutes it *writes the guest off*, into the history as it stands.
+The row and the attempts' reports stay for the home. A workflow that comes back is a new guest, with the old one's place. Correcting the old record instead would have changed a final verdict.
+The cost is a new id after such an outage. The tests are in `hosting/writeoff_test.go`.
 
 **Tests.** `TestADependentOutwaitsAGuestOfWhichAnEndedPartnershipHadNoWord`. In `hosting/record_test.go`, `TestAGuestIsChargedIfItsHostCancelsItAfterItsHomeHasGone`, `TestAPartnershipThatEndsInAShortCutStillEndsItsGuests`, and `TestEndingAPartnershipWaitsOutAGuestsGrace` in `e2e`.

@@ -1,10 +1,12 @@
 package hosting_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/coretest"
 )
 
 func (r *rig) wantHistory(states ...tuttiv1.State) []*tuttiv1.Summary {
@@ -94,4 +96,13 @@ func TestAHostsCancelLeavesAGuestThatHasCompletedItsVerdict(t *testing.T) {
 	p.wait(time.Minute)
 	p.home.want(id, completed)
 	p.host.wantHistory(completed)
+}
+
+func TestAHostDoesNotCallAGuestNotRunningWhenAskedToSignalIt(t *testing.T) {
+	p := newPair(t)
+	p.submit(workflow(60, there(1)))
+	answer := coretest.Call(p.host.parent, "admin", &tuttiv1.SignalRequest{Id: firstGuest, Signal: &tuttiv1.Signal{Number: 10}})
+	if p.wait(time.Second); answer.Err == nil || !strings.Contains(answer.Err.Error(), "can only cancel") {
+		t.Errorf("the answer is %v", answer)
+	}
 }

@@ -160,7 +160,7 @@ func slurmList(list string) string {
 // isFinal reports whether sbatch would refuse the job later too.
 func isFinal(err error) bool {
 	return says(err, "Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid",
-		"Access/permission denied")
+		"Access/permission denied", "submission failed: Unspecified error") // The last is a job_submit plug-in's.
 }
 
 // says reports whether there is an error, with any of some phrases.
