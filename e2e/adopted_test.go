@@ -196,3 +196,33 @@ func TestARestoredJobDoesNotKeepBothANodeAndItsReplacement(t *testing.T) {
 	s.touch(fmt.Sprint("end", id))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
+
+func TestAnAdoptedJobsNodesKeepTheirNumbersAfterManyReplacements(t *testing.T) {
+	for name, steps := range map[string][][2]int{
+		"a repaired node replaces another": {{3, 4}, {2, 3}},
+		"replacements are replaced":        {{2, 4}, {3, 5}, {4, 7}, {5, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh, s := newOperatedSite(t, strings.Replace(machines("1m"), "ash[1-4]", "ash[1-7]", 1))
+			sh.run(0, "drain", "ash[4-7]")
+			spec := s.spec(3, time.Hour, countsItsStarts+` && $TUTTI run sh -c '[ $SLURM_NODEID = $(cat shard.$SLURMD_NODENAME) ]'`)
+			spec.Held, spec.Pieces[0].OnNodeLoss = true, tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+			spec.Pieces[0].Script.Prepare = "echo $SLURM_NODEID > shard.$SLURMD_NODENAME"
+			id := s.submit(spec).Id
+			sh.run(0, "backup", "site.zip")
+			sh.run(0, "release", fmt.Sprint(id))
+			s.nodesNow(id)
+			s.awaitStarts(id, 1)
+			for _, step := range steps {
+				s.loseForGood(sh, step[0])
+				sh.run(0, "up")
+				sh.run(0, "resume", fmt.Sprint("ash", step[1]))
+				s.awaitEvent(id, fmt.Sprintf("replaced ash%d with ash%d", step[0], step[1]))
+			}
+			s.restoreAlone(sh, "ash")
+			s.awaitAdoption(id)
+			s.touch(fmt.Sprint("end", id))
+			s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		})
+	}
+}

@@ -101,6 +101,17 @@ func TestALossWithNoLaterSubmissionIsNoticed(t *testing.T) {
 	check(t, cancelAndGoBack(t, func(*site) { time.Sleep(marksTold) }, "ash"))
 }
 
-func TestKnownNobodyNoticesIfTheParentGoesBackToo(t *testing.T) {
-	knownbug.Expect(t, "E9", cancelAndGoBack(t, func(*site) {}, "parent", "ash"))
+func TestAgentsNoticeThatAClusterAndTheParentHaveGoneBack(t *testing.T) {
+	check(t, cancelAndGoBack(t, func(*site) { time.Sleep(marksTold) }, "parent", "ash"))
+}
+
+func TestKnownNobodyNoticesIfTheAgentsForgetToo(t *testing.T) {
+	forget := func(s *site) {
+		for i := range 4 {
+			agent := fmt.Sprint("ash-agent-", i+1)
+			s.terminate(agent)
+			check(t, os.RemoveAll(filepath.Join(filepath.Dir(s.process(agent).Data()), "progress")))
+		}
+	}
+	knownbug.Expect(t, "E9", cancelAndGoBack(t, forget, "parent", "ash"))
 }

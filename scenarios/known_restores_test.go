@@ -9,17 +9,15 @@ import (
 	"tutti/internal/lab/sim"
 )
 
-func TestKnownARestoredParentForgetsALaterWorkflowAndItsKey(t *testing.T) {
+func TestKnownARestoredParentForgetsALaterWorkflow(t *testing.T) {
 	s := replicated(t)
 	s.restore(parent, 5, 40, 50)
-	line := job("done", "ann", 5, on("a", 1), on("b", 1))
-	s.send(10, line)
+	s.send(10, job("done", "ann", 5, on("a", 1), on("b", 1)))
 	s.RunUntil(35)
-	first := s.wantFate("done", tuttiv1.State_STATE_COMPLETED, "").Summary.Id
+	id := s.wantFate("done", tuttiv1.State_STATE_COMPLETED, "").Summary.Id
 	s.RunUntil(70)
-	again, _ := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: line.Submission(s.Zero(), s.Number)})
-	second := again.GetJob().GetId()
-	knownbug.Expect(t, "E7", errorIf(second != 0 && second != first, "the key of job %d has made job %d", first, second))
+	_, err := sim.Ask[*tuttiv1.GetResponse](s.Sim, core.ParentGroup, &tuttiv1.GetRequest{Id: id})
+	knownbug.Expect(t, "E7", err)
 }
 
 func TestKnownClocksThatAreWrongAlikeAreBelieved(t *testing.T) {

@@ -3675,7 +3675,6 @@ type ShareState_Origin struct {
 	FalseStarts uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Numbered is a lead's host list as it began, if its nodes have staged in. The rest are its order's.
 	Numbered      string   `protobuf:"bytes,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
-	Replaces      string   `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Lost          []uint64 `protobuf:"fixed64,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	Number        int32    `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
 	Array         uint64   `protobuf:"varint,12,opt,name=array,proto3" json:"array,omitempty"`
@@ -3765,13 +3764,6 @@ func (x *ShareState_Origin) GetFalseStarts() uint32 {
 func (x *ShareState_Origin) GetNumbered() string {
 	if x != nil {
 		return x.Numbered
-	}
-	return ""
-}
-
-func (x *ShareState_Origin) GetReplaces() string {
-	if x != nil {
-		return x.Replaces
 	}
 	return ""
 }
@@ -4031,7 +4023,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
-	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\"\xc5\r\n" +
+	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\"\xaf\r\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4082,7 +4074,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xcb\x02\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xb5\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
@@ -4091,12 +4083,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04lead\x18\x05 \x01(\bR\x04lead\x12\x18\n" +
 	"\arecruit\x18\x06 \x01(\bR\arecruit\x12!\n" +
 	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\x12\x1a\n" +
-	"\bnumbered\x18\b \x01(\tR\bnumbered\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\x12\x12\n" +
+	"\bnumbered\x18\b \x01(\tR\bnumbered\x12\x12\n" +
 	"\x04lost\x18\n" +
 	" \x03(\x06R\x04lost\x12\x16\n" +
 	"\x06number\x18\v \x01(\x05R\x06number\x12\x14\n" +
-	"\x05array\x18\f \x01(\x04R\x05array\"U\n" +
+	"\x05array\x18\f \x01(\x04R\x05arrayJ\x04\b\t\x10\n" +
+	"\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -22,6 +22,9 @@ func (r *run) releaseRestored(s *setback) {
 	for _, job := range listing.GetJobs() {
 		if job.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && job.Start == 0 {
 			line := &trace.Line{At: r.sim.Now(), Update: trace.IDOf(job), Gates: trace.Gates{Held: new(false)}}
+			if job.ArrayId != 0 {
+				line.Update = trace.TaskName(line.Update, int(job.ArrayIndex))
+			}
 			s.released[line.Update] = job.Reason
 			r.sim.Name(line.Update, job.Id)
 			r.sim.At(r.sim.Now(), func() { r.sim.Send(line) })

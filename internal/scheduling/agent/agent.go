@@ -12,6 +12,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
@@ -28,6 +30,7 @@ type Agent struct {
 	scheduler core.Peer
 	greeting  *wire.Greeting
 	scripts   Scripts
+	keep      func(*wire.Progress)
 
 	nodes  map[int32]*node
 	named  map[string]*node
@@ -86,6 +89,11 @@ func (a *Agent) SetMachine(number uint64) { a.greeting.Machine = number }
 // SetPlace gives the number that tells this agent from a copy of it that runs elsewhere. It comes before any session.
 func (a *Agent) SetPlace(number uint64) { a.greeting.Place = number }
 
+// KeepProgress gives its scheduler's, as it was last saved, and what saves it without blocking. It comes before any session.
+func (a *Agent) KeepProgress(kept *wire.Progress, keep func(*wire.Progress)) {
+	a.greeting.Progress, a.keep = kept, keep
+}
+
 // SetNoCgroup says whether scripts run without control groups. It comes before any session.
 func (a *Agent) SetNoCgroup(none bool) { a.greeting.NoCgroup = none }
 
@@ -130,7 +138,8 @@ func originOf(order *wire.StartShare) *wire.ShareState_Origin {
 	task := order.Task
 	origin := &wire.ShareState_Origin{
 		Attempt: order.Attempt, FalseStarts: task.GetFalseStarts(), Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
-		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "", Replaces: order.Replaces,
+		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
+		Lost: order.Lost, Number: order.Number, Array: task.GetArrayId(),
 	}
 	if task.GetPrepareLimit() != 0 {
 		origin.Numbered = order.Setting.GetNodes()
@@ -187,6 +196,12 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.checkMachine(order.Check.Launch)
 	case *wire.ToAgent_TroublesSaved:
 		a.confirm(order.TroublesSaved)
+	case *wire.ToAgent_Progress:
+		if a.keep != nil {
+			a.greeting = proto.CloneOf(a.greeting) // The old one may still be on its way.
+			a.greeting.Progress = order.Progress
+			a.keep(order.Progress)
+		}
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}

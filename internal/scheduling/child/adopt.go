@@ -113,7 +113,7 @@ func (c *Child) settleFind(id uint64, allHeard bool) {
 }
 
 func (c *Child) settleFinds() {
-	allHeard := c.fleet.AllPresent(c.state.Lingering)
+	allHeard := c.heardAllThatLive()
 	for _, id := range c.finds.Jobs() {
 		c.noteFind(id)
 		c.settleFind(id, allHeard)
@@ -127,7 +127,7 @@ func (c *Child) adoptFind(j *job, find *fleet.Find) {
 	c.unprepare(j)
 	row, ticket := j.row, c.lobby.Overtaken(j.ID, find.ID.Attempt)
 	start, limit := c.fleet.Span(find)
-	if limit > j.limit()+core.StartDeadline {
+	if (limit - j.limit()).Abs() > core.StartDeadline {
 		row.Spec = proto.CloneOf(j.spec)
 		row.Spec.Limit = limit.Seconds()
 	}
@@ -159,5 +159,9 @@ func (c *Child) mayHaveUnheardShares(run *fleet.Run) bool {
 		return false
 	}
 	j := c.jobs.get(run.ID.Job)
-	return j != nil && j.row.Restored && !c.fleet.AllPresent(c.state.Lingering)
+	return j != nil && j.row.Restored && !c.heardAllThatLive()
+}
+
+func (c *Child) heardAllThatLive() bool {
+	return c.fleet.AllPresent(c.state.Lingering, c.lobby.DeadSinceRestore()...)
 }

@@ -137,7 +137,15 @@ func (c *Child) declareDead(nodes []int32) error {
 	if alive := c.fleet.InTouch(nodes); alive != "" {
 		return connect.Errorf(connect.CodeFailedPrecondition, "the agent of %s is in touch, so its machine is not dead", alive)
 	}
-	return c.fleet.DeclareDead(nodes)
+	if err := c.fleet.DeclareDead(nodes); err != nil {
+		return err
+	}
+	agents := make([]int32, len(nodes))
+	for i, n := range nodes {
+		agents[i] = int32(c.cluster.Nodes[n].Agent)
+	}
+	c.lobby.NoteDead(agents)
+	return nil
 }
 
 // expectRerun follows the end of a run.

@@ -28,7 +28,11 @@ func reservationKey(place int) core.Key { return core.NumberKey(tableReservation
 func (k *keeper) load(value []byte) error {
 	row := &rows.ChildReservation{}
 	k.rows = append(k.rows, row)
-	return proto.Unmarshal(value, row)
+	err := proto.Unmarshal(value, row)
+	if row.Classes == 0 && len(row.Takes) > 0 { // It is of formats 1 to 6, whose takes have a count for each class that there was.
+		row.Classes = int32(len(row.Takes[0].Nodes))
+	}
+	return err
 }
 
 // connected asks whether the reservations still stand. A parent that has none says nothing otherwise.
@@ -51,7 +55,8 @@ func (k *keeper) reserve(m *wire.Reserve) {
 		if i := slices.IndexFunc(old, func(r *rows.ChildReservation) bool { return r.Spec.Name == spec.Name }); i >= 0 {
 			was = old[i]
 		}
-		row.Classes = cmp.Or(was.Classes, int32(len(k.cluster.Classes)))
+		all := int32(len(k.cluster.Classes))
+		row.Classes = min(cmp.Or(was.Classes, all), cmp.Or(spec.Classes, all))
 		for _, begin := range spec.Begins {
 			take := &rows.ChildReservation_Take{}
 			if i := slices.Index(was.Spec.GetBegins(), begin); i >= 0 {
@@ -75,7 +80,13 @@ func (k *keeper) SaveReservation(row *rows.ChildReservation) {
 }
 
 func (k *keeper) Fitted(lacks []*wire.Lacks_Lack) {
-	if m := (&wire.Lacks{Number: k.number, Lacks: lacks}); k.number != 0 && !proto.Equal(m, k.told) {
+	m := &wire.Lacks{Number: k.number, Lacks: lacks, Classes: map[string]int32{}}
+	for _, row := range k.rows {
+		if row.Classes < row.Spec.Classes {
+			m.Classes[row.Spec.Name] = row.Classes
+		}
+	}
+	if k.number != 0 && !proto.Equal(m, k.told) {
 		k.tell(m)
 	}
 }

@@ -1,12 +1,14 @@
 package child
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
@@ -47,17 +49,29 @@ func TestAReservationOutlivesEditsOfItsKindOfNode(t *testing.T) {
 	}
 }
 
-// That is so after a restore from a backup which is older than the reservation.
-func TestKnownAClusterThatHearsOfAReservationLateGivesItTheNewerNodes(t *testing.T) {
-	r := rigOf(t, siteOf("x", "x", "x", "x"))
-	r.edit("x", "x", "", "")
-	r.reserveNodes(2)
-	r.until(100)
-	part := r.partOf(1000, "u", 1, time.Minute)
-	part.Reservation, part.Pieces[0].Features = "v", []string{"x"}
-	var err error
-	if q := r.quote(part); !q.Turn {
-		err = errors.New("on an idle cluster, " + q.Reason)
+func TestAReservationKeepsItsKindOfNodeThroughAnUpgradeOrARestoreWithAnEdit(t *testing.T) {
+	for _, upgrade := range []bool{false, true} {
+		r := rigOf(t, siteOf("x", "x", "x", "x"))
+		reserved := &wire.Reserved{
+			Name: "v", User: "u", Granted: true, Begins: []int64{at(0)}, Length: int64(time.Hour), Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 2}},
+		}
+		counted := int32(1)
+		if upgrade {
+			r.host.Put(reservationKey(0), &rows.ChildReservation{Spec: proto.CloneOf(reserved), Takes: []*rows.ChildReservation_Take{{Nodes: []int32{2}}}})
+			r.settle()
+			counted = 2
+		}
+		r.edit("x", "x", "", "")
+		reserved.Classes = counted
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Reserve{Reserve: &wire.Reserve{Number: 1, Reservations: []*wire.Reserved{reserved}}}})
+		r.until(100)
+		if told := slices.ContainsFunc(r.heard, func(m *wire.ToParent) bool { return m.GetLacks().GetClasses()["v"] == 1 }); told != upgrade {
+			t.Errorf("the parent had counted %d classes, and whether it was corrected is %v", counted, told)
+		}
+		part := r.partOf(1000, "u", 1, time.Minute)
+		part.Reservation, part.Pieces[0].Features = "v", []string{"x"}
+		if q := r.quote(part); !q.Turn {
+			t.Errorf("with upgrade %v, on an idle cluster, %s", upgrade, q.Reason)
+		}
 	}
-	knownbug.Expect(t, "T11-7", err)
 }

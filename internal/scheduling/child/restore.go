@@ -128,6 +128,9 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 	if greets && c.fleet.Relocates(agent, m.Greeting) {
 		c.followMachinesSoon()
 	}
+	if kept := m.GetGreeting().GetProgress(); greets && kept.GetOwn()+kept.GetParents() != 0 {
+		c.lobby.HearProgress(kept)
+	}
 	if greets && c.lobby.HasFence() {
 		c.fleet.AdoptRecruits(agent, m)
 	}
@@ -155,12 +158,12 @@ func (c *Child) unwanted(job uint64) bool {
 	}
 	row := c.findJob(job)
 	if row == nil {
-		return c.lobby.CancelledStray(job) != nil
+		return c.lobby.CancelledStray(job) != nil || c.lobby.CancelledStray(c.fleet.ArrayOfStray(job)) != nil
 	}
 	return jobspec.Finished(row.GetState()) || row.GetUnseen() != 0 && c.finds.Of(job) == nil
 }
 
-func (c host) HasStrays(id uint64) bool { return c.fleet.HasStrays(id) }
+func (c host) StrayJobs(id uint64) []uint64 { return c.fleet.StrayJobs(id) }
 
 func (c host) KillStrays(id uint64) { c.fleet.KillStrays(id) }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (f *Fleet) MayAdopt(find *Find, scripted bool) bool {
 	return f.runs[find.ID] == nil && (leads == 1 || !scripted)
 }
 
-// Span returns when a find's attempt was launched, and the limit that its machines enforce, if they have been given a longer one since.
+// Span returns when a find's attempt was launched, and the limit that its machines enforce.
 func (f *Fleet) Span(find *Find) (start core.Time, limit time.Duration) {
 	start = f.env.Now()
 	for _, s := range find.inOrder() {
@@ -99,6 +100,7 @@ func (f *Fleet) Adopt(find *Find, task *wire.Task, asked int32, follow func(*Run
 		}
 		r.row.Prolonged = r.row.Prolonged || state.Limit != 0
 	}
+	r.row.Lost = slices.Sorted(maps.Keys(find.lost))
 	lost := f.adoptNumbers(r, found)
 	f.name(r, r.Status)
 	r.row.Meeting = f.ownMeeting(r)

@@ -26,6 +26,8 @@ type Find struct {
 	Since  core.Time
 	shares map[uint64]*foundShare
 	nodes  int32
+	// lost has the shares that its recruits' orders knew to be. Those are no part of it, even if they still run.
+	lost map[uint64]bool
 }
 
 type foundShare struct {
@@ -90,13 +92,22 @@ func (all *Finds) add(s *foundShare, now core.Time) {
 	find, rank := all.byJob[job], StartRank(origin.Attempt, origin.Restarts)
 	if find == nil || find.Rank < rank {
 		all.Drop(job)
-		find = &Find{ID: RunID{Job: job, Attempt: origin.Attempt}, Rank: rank, FalseStarts: origin.FalseStarts, Since: now, shares: map[uint64]*foundShare{}}
+		find = &Find{ID: RunID{Job: job, Attempt: origin.Attempt}, Rank: rank, FalseStarts: origin.FalseStarts, Since: now, shares: map[uint64]*foundShare{}, lost: map[uint64]bool{}}
 		all.byJob[job] = find
 	}
-	if find.Rank == rank {
-		find.shares[s.state.Share], all.byShare[s.state.Share] = s, s
-		find.nodes += int32(len(s.state.Nodes))
+	if find.Rank != rank || find.lost[s.state.Share] {
+		return
 	}
+	for _, id := range origin.Lost {
+		find.lost[id] = true
+		if old := find.shares[id]; old != nil {
+			find.nodes -= int32(len(old.state.Nodes))
+			delete(find.shares, id)
+			delete(all.byShare, id)
+		}
+	}
+	find.shares[s.state.Share], all.byShare[s.state.Share] = s, s
+	find.nodes += int32(len(s.state.Nodes))
 }
 
 // Nodes counts those that have been found.

@@ -50,19 +50,20 @@ type Fleet struct {
 	listener    Listener
 	nodeTimeout time.Duration
 
-	pool    *pool
-	names   hostlist.Table
-	lots    plan.Lots
-	drained []int32            // the nodes that are
-	shelved map[int32]string   // the drains of removed nodes
-	named   map[string]int32   // nil until it is needed
-	sliced  map[string][]int32 // likewise, the slices of each machine
-	agents  []peer             // by number, less one
-	runs    map[RunID]*Run
-	shares  map[uint64]*share
-	runsOf  map[uint64]int32   // by job, how many runs it has that are not superseded
-	strayOn map[uint64][]*peer // by job, the agents that have had a stray of it going
-	taken   []int32            // by class, the nodes of the shares that are counted
+	pool       *pool
+	names      hostlist.Table
+	lots       plan.Lots
+	drained    []int32            // the nodes that are
+	shelved    map[int32]string   // the drains of removed nodes
+	named      map[string]int32   // nil until it is needed
+	sliced     map[string][]int32 // likewise, the slices of each machine
+	agents     []peer             // by number, less one
+	runs       map[RunID]*Run
+	shares     map[uint64]*share
+	runsOf     map[uint64]int32   // by job, how many runs it has that are not superseded
+	strayOn    map[uint64][]*peer // by job, the agents that have had a stray of it going
+	strayTasks map[uint64]uint64  // the arrays of such jobs
+	taken      []int32            // by class, the nodes of the shares that are counted
 
 	// slice is usualSlice, except in tests.
 	slice  int
@@ -116,7 +117,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
 		unsaved: map[string][]int32{},
-		strayOn: map[uint64][]*peer{}, runsOf: map[uint64]int32{},
+		strayOn: map[uint64][]*peer{}, strayTasks: map[uint64]uint64{}, runsOf: map[uint64]int32{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),

@@ -31,6 +31,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	f.welcome(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
+	p.keepsProgress = inventory.Greeting.Progress != nil
 	if p.unconfined != inventory.Greeting.Unconfined {
 		p.unconfined, f.unconfined = inventory.Greeting.Unconfined, nil
 	}
@@ -57,6 +58,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		states[state.Share] = state
 		if s := f.shareOn(p, state.Share); s == nil || s.row.Kept {
 			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
+			if array := state.Origin.GetArray(); array != 0 && f.lacks(p, state) {
+				f.strayTasks[state.Job] = array
+			}
 		}
 	}
 	f.killDoubles(p)

@@ -51,10 +51,10 @@ func (f *Fleet) Relocates(agent int, g *wire.Greeting) bool {
 	return p.incarnation == 0 || p.machine != g.Machine || p.place != g.Place
 }
 
-// AllPresent reports whether those agents are all in touch.
-func (f *Fleet) AllPresent(lingering []int32) bool {
+// AllPresent reports whether those agents are all in touch, but for some, which are in order.
+func (f *Fleet) AllPresent(lingering []int32, but ...int32) bool {
 	for i := range f.agents {
-		if f.agents[i].state != present && f.inUse(i+1, lingering) {
+		if _, spared := slices.BinarySearch(but, int32(i+1)); !spared && f.agents[i].state != present && f.inUse(i+1, lingering) {
 			return false
 		}
 	}

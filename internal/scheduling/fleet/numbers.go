@@ -1,9 +1,9 @@
 package fleet
 
 import (
-	"cmp"
 	"slices"
 
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/text/hostlist"
 )
@@ -20,12 +20,35 @@ func (f *Fleet) keepNumbers(r *Run) {
 	}
 }
 
-// takeNumber gives a recruit that has been found that of the node which its order names.
-func (f *Fleet) takeNumber(r *Run, state *wire.ShareState) {
-	if state.Origin.Replaces == "" {
-		return
+// vacancyFor returns the lost node that a free one is to replace. It takes the place of the first of some open vacancies, and may reorder them.
+// One that is itself among the lost replaces itself, or it would have two numbers. Any other recruit for it keeps its number under the first's name.
+func (f *Fleet) vacancyFor(r *Run, node int32, open []*rows.FleetVacancy) int32 {
+	first := open[0].Node
+	own, other := slices.Index(r.row.Numbered, node), slices.Index(r.row.Numbered, first)
+	if own < 0 || other < 0 {
+		return first
 	}
-	if i := slices.IndexFunc(r.row.Numbered, func(n int32) bool { return f.cluster.Nodes[n].Name == state.Origin.Replaces }); i >= 0 {
+	if i := slices.IndexFunc(open, func(v *rows.FleetVacancy) bool { return v.Node == node }); i >= 0 {
+		open[0], open[i] = open[i], open[0]
+		return node
+	}
+	for _, s := range r.shares {
+		if s.joining() && s.row.Leave != leftLost && s.row.Recruit.Replaces != nil && *s.row.Recruit.Replaces == node {
+			s.row.Recruit.Replaces, r.row.Numbered[own], r.row.Numbered[other] = &first, first, node
+			if own == 0 || other == 0 {
+				r.row.LeadNode = r.row.Numbered[0]
+			}
+			f.saveShare(s)
+			f.save(r)
+			return node
+		}
+	}
+	return first
+}
+
+// takeNumber gives a recruit that has been found the one under which it staged in.
+func takeNumber(r *Run, state *wire.ShareState) {
+	if i := int(state.Origin.Number) - 1; 0 <= i && i < len(r.row.Numbered) {
 		if own := slices.Index(r.row.Numbered, state.Nodes[0]); own >= 0 { // It was lost under another number, and has come back.
 			r.row.Numbered[own] = r.row.Numbered[i]
 		}
@@ -47,8 +70,8 @@ func (f *Fleet) adoptNumbers(r *Run, found []*foundShare) (lost []int32) {
 			unnumbered[n] = true
 		}
 	}
-	for _, each := range slices.SortedStableFunc(slices.Values(found), func(a, b *foundShare) int { return cmp.Compare(a.lateBy(), b.lateBy()) }) {
-		f.takeNumber(r, each.state)
+	for _, each := range found {
+		takeNumber(r, each.state)
 	}
 	for _, n := range r.row.Numbered {
 		if !unnumbered[n] {
@@ -57,7 +80,7 @@ func (f *Fleet) adoptNumbers(r *Run, found []*foundShare) (lost []int32) {
 		delete(unnumbered, n)
 	}
 	for _, each := range found {
-		if n := each.state.Nodes[0]; unnumbered[n] && len(lost) > 0 { // It has replaced another recruit.
+		if n := each.state.Nodes[0]; unnumbered[n] && len(lost) > 0 { // Its order is of format 6.
 			r.row.Numbered[slices.Index(r.row.Numbered, lost[0])], lost = n, lost[1:]
 		}
 	}

@@ -32,12 +32,13 @@ type peer struct {
 	// No fence of its shares rests on a reading that came after renewed.
 	renewed, renewDue core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
-	misplaced   bool
-	noCgroup    bool
-	unconfined  string
-	incarnation uint64
-	machine     uint64
-	place       uint64
+	misplaced     bool
+	noCgroup      bool
+	keepsProgress bool
+	unconfined    string
+	incarnation   uint64
+	machine       uint64
+	place         uint64
 	// offset is the least by which its clock was ahead of site time, when it was last heard.
 	offset time.Duration
 	heard  core.Time

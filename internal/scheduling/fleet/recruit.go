@@ -70,7 +70,7 @@ func (f *Fleet) Replace(r *Run, take []int32) {
 	f.noteStagedOver(r)
 	open := r.openVacancies()
 	for i, node := range f.pickFree(r.ID.Job, take, 0) {
-		f.recruit(r, []int32{node}, &open[i].Node)
+		f.recruit(r, []int32{node}, new(f.vacancyFor(r, node, open[i:])))
 		r.wants--
 	}
 	f.notify(r)
@@ -344,7 +344,8 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 		order.Fence = order.Window.GetCloses() - int64(core.StartDeadline) + r.row.Fence
 	}
 	if recruit.Replaces != nil {
-		order.Replaces = f.lostName(*recruit.Replaces)
+		order.Replaces, order.Lost = f.lostName(*recruit.Replaces), r.row.Lost
+		order.Number = int32(1 + slices.Index(r.numbering(), s.row.Nodes[0]))
 	}
 }
 

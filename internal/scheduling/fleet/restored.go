@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -49,10 +50,15 @@ func (f *Fleet) refuseRestart(r *Run) {
 	}
 }
 
-// HasStrays reports whether KillStrays would find any of a job's.
-func (f *Fleet) HasStrays(job uint64) bool {
-	return slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.straysOf(job)) > 0 })
+// StrayJobs returns, in order, those that are a job or an array's tasks, and of which KillStrays would find anything.
+func (f *Fleet) StrayJobs(id uint64) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.strayOn)), func(job uint64) bool {
+		return job != id && f.strayTasks[job] != id || !slices.ContainsFunc(f.strayOn[job], func(p *peer) bool { return len(p.straysOf(job)) > 0 })
+	})
 }
+
+// ArrayOfStray returns that of which a stray's job is a task, or zero.
+func (f *Fleet) ArrayOfStray(job uint64) uint64 { return f.strayTasks[job] }
 
 // Outgrown returns the run of a share whose agent enforces a longer limit than the ledger has, and that limit. Otherwise it returns nil.
 func (f *Fleet) Outgrown(agent int, state *wire.ShareState) (*Run, time.Duration) {
@@ -132,18 +138,23 @@ func (f *Fleet) mayRejoin(r *Run, found *foundShare) bool {
 	taken := func(n int32) bool { return f.pool.nodes[n].share != nil }
 	unheard := func(s *share) bool { return s.member() && (s.agent.state != present || s.agent == found.agent) }
 	return atWork && r.replaces() && !r.over() && r.row.RestartBy == 0 && r.row.ScriptRestarts == state.Origin.Restarts &&
-		!slices.ContainsFunc(state.Nodes, taken) && (f.replacedBy(r, state) != nil || len(r.openVacancies()) > 0 || slices.ContainsFunc(r.shares, unheard))
+		!slices.ContainsFunc(state.Nodes, taken) && !slices.Contains(r.row.Lost, state.Share) &&
+		(f.lostBefore(r, state) != nil || len(r.openVacancies()) > 0 || slices.ContainsFunc(r.shares, unheard))
 }
 
-// replacedBy returns the run's share on just the node that a recruit's order names, or nil. One with more may only have shed that.
-func (f *Fleet) replacedBy(r *Run, recruit *wire.ShareState) *share {
-	for _, s := range r.shares {
-		if len(s.row.Nodes) == 1 && f.cluster.Nodes[s.row.Nodes[0]].Name == recruit.Origin.Replaces && !s.row.Lead && !s.hasLeft() && !s.row.Kept &&
-			s.start() < core.Time(r.row.Start).Add((&foundShare{state: recruit}).lateBy()) {
-			return s
+// noteLost adds to the shares that a run has lost. Orders share the old list, so that is left as it is.
+func (r *Run) noteLost(shares ...uint64) {
+	r.row.Lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.row.Lost, shares))))
+}
+
+// lostBefore returns the run's shares that a recruit's order knew to be lost, and the ledger does not.
+func (f *Fleet) lostBefore(r *Run, recruit *wire.ShareState) (lost []*share) {
+	for _, id := range recruit.Origin.Lost {
+		if s := f.shares[id]; s != nil && s.run == r && !s.hasLeft() && !s.row.Kept && !s.row.Bundle && (!s.row.Lead || !r.row.Scripted) {
+			lost = append(lost, s)
 		}
 	}
-	return nil
+	return lost
 }
 
 func (f *Fleet) rejoin(r *Run, found *foundShare) {
@@ -158,11 +169,17 @@ func (f *Fleet) rejoin(r *Run, found *foundShare) {
 		r.row.Nodes += int32(len(s.row.Nodes))
 		r.row.Lags += s.lagSeconds()
 	}
-	if old := f.replacedBy(r, state); old != nil && f.outlive(old, &wire.End{At: start, Detail: "it had been replaced before a restore"}) {
-		f.stopIfLeft(old)
-		f.judge(r)
+	for _, old := range f.lostBefore(r, state) {
+		if f.outlive(old, &wire.End{At: start, Detail: "it had been lost before a restore"}) {
+			f.stopIfLeft(old)
+			f.judge(r)
+			if old.row.Recruit.GetReplaces() == nextLostNode { // It had no place to leave.
+				r.row.Vacancies = slices.DeleteFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v.Node == old.row.Nodes[0] })
+			}
+		}
 	}
-	f.takeNumber(r, state)
+	r.noteLost(state.Origin.Lost...)
+	takeNumber(r, state)
 	f.tellOf(r, f.env.Now(), "was found on "+f.hostList(s.row.Nodes)+" too, after a restore")
 	f.saveShare(s)
 	f.save(r)
@@ -177,7 +194,9 @@ func (f *Fleet) seatRejoined(r *Run) {
 			continue
 		}
 		if open := r.openVacancies(); len(open) > 0 {
-			seat := open[max(0, slices.IndexFunc(open, func(v *rows.FleetVacancy) bool { return !slices.Contains(r.row.Numbered, v.Node) }))]
+			seat := open[max(0, slices.IndexFunc(open, func(v *rows.FleetVacancy) bool {
+				return v.Node == s.row.Nodes[0] || !slices.Contains(r.row.Numbered, v.Node)
+			}))]
 			s.row.Recruit.Replaces = new(seat.Node)
 			r.row.Vacancies = slices.DeleteFunc(r.row.Vacancies, func(v *rows.FleetVacancy) bool { return v == seat })
 			f.saveShare(s)

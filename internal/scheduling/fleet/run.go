@@ -291,6 +291,7 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 	f.addRun(r)
 	f.KillStrays(id.Job)
 	delete(f.strayOn, id.Job)
+	delete(f.strayTasks, id.Job)
 	return r
 }
 

@@ -43,6 +43,9 @@ func (l *Lobby) CheckSought(ids ...uint64) error {
 
 // Gone returns what can be said of an id that is neither a job nor an array here, or nil if it was never given out.
 func (l *Lobby) Gone(id uint64) *tuttiv1.Expired {
+	if stray := l.CancelledStray(id); stray != nil {
+		return &tuttiv1.Expired{Id: id, State: stray.State}
+	}
 	return cmp.Or(l.History.Expired(id), cmp.Or(l.MayBeLost(id)...))
 }
 
@@ -50,7 +53,7 @@ func (l *Lobby) Gone(id uint64) *tuttiv1.Expired {
 func (l *Lobby) MayBeLost(ids ...uint64) (lost []*tuttiv1.Expired) {
 	for i := 0; i < len(ids) && l.mayHaveLostJobs(); i++ {
 		if id := ids[i]; core.GroupOf(id) == l.group && core.MaxGroups <= id && id <= l.host.LastID() && !l.awaited(id) {
-			lost = append(lost, &tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_UNKNOWN})
+			lost = append(lost, &tuttiv1.Expired{Id: id, State: cmp.Or(l.CancelledStray(id).GetState(), tuttiv1.State_STATE_UNKNOWN)})
 		}
 	}
 	return lost

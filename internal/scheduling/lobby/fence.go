@@ -59,6 +59,17 @@ func (l *Lobby) RestartFence() { l.startFence() }
 // HasFence reports whether a restore's fence stands.
 func (l *Lobby) HasFence() bool { return l.fence.row != nil }
 
+// NoteDead takes an admin's word that some agents' machines run nothing.
+func (l *Lobby) NoteDead(agents []int32) {
+	if row := l.fence.row; row != nil {
+		row.Dead = slices.Compact(slices.Sorted(slices.Values(append(row.Dead, agents...))))
+		l.env.Put(FenceKey, row)
+	}
+}
+
+// DeadSinceRestore returns those agents in order, while a fence stands.
+func (l *Lobby) DeadSinceRestore() []int32 { return l.fence.row.GetDead() }
+
 // LiftFence lets the backup's scripts start, and their dependents.
 func (l *Lobby) LiftFence() {
 	l.timers.Stop(&l.fence.timer)

@@ -140,6 +140,10 @@ type Lobby struct {
 	MayBeUrgent func(*tuttiv1.JobSpec) error
 	// MayBeTenant does the same for one that names a reservation.
 	MayBeTenant func(*tuttiv1.JobSpec) error
+	// MayUseKey, which may be nil, does the same for a key that is not known to have made a job.
+	MayUseKey func(*tuttiv1.JobSpec) error
+	// TellAgents, which may be nil, is given the progress that they are to keep.
+	TellAgents func(*wire.Progress)
 	// MayCross does the same for a job's pieces on partners' clusters.
 	MayCross func(*tuttiv1.JobSpec) error
 	// MayLinger reports whether a stage-in or an epilog of an unfinished job may be running.

@@ -12,7 +12,7 @@ import (
 )
 
 // A group whose folders have all gone back cannot tell that from them. But ids only grow, even through a restore, so
-// each scheduler remembers how far its neighbours' had come, and their progress.
+// each scheduler remembers how far its neighbours' had come, and their progress. So do a few of each cluster's agents.
 // One that is behind says so, and uses none of those ids again.
 const (
 	markTable = 'M'
@@ -49,7 +49,30 @@ func (l *Lobby) noteProgress() {
 				l.host.Tell(group, &wire.JobNews{Last: l.host.LastID(), Progress: mark.Progress})
 			}
 		}
+		l.tellAgents()
 	})
+}
+
+func (l *Lobby) tellAgents() {
+	if l.TellAgents != nil {
+		l.TellAgents(&wire.Progress{Own: l.progress(), Parents: l.markOf(core.ParentGroup).Progress})
+	}
+}
+
+// HearProgress takes what an agent has kept. That shows a loss even if the parent is out of reach, or has gone back too.
+// A cluster that has had no job may be new, in the place of one that a restore has dropped.
+func (l *Lobby) HearProgress(kept *wire.Progress) {
+	if max(kept.Own, kept.Parents) > jobspec.NumberAt(l.env.Now()) {
+		return // No scheduler has come so far.
+	}
+	if last := l.host.LastID(); last >= core.MaxGroups {
+		l.hearMarks(core.ParentGroup, &wire.JobNews{Heard: last, HeardProgress: kept.Own})
+	}
+	if mark := l.markOf(core.ParentGroup); kept.Parents > mark.Progress && mark.Last != 0 {
+		mark.Progress = kept.Parents
+		l.env.Put(markKey(core.ParentGroup), mark)
+		l.compareMarks(core.ParentGroup)
+	}
 }
 
 // compareMarks opens a session.
@@ -63,6 +86,7 @@ func (l *Lobby) hearMarks(neighbour int, news *wire.JobNews) {
 	if news.Last >= core.MaxGroups {
 		if known := l.markOf(neighbour); news.Last > known.Last || news.Progress > known.Progress {
 			l.env.Put(markKey(neighbour), &rows.LobbyMark{Last: max(news.Last, known.Last), Progress: max(news.Progress, known.Progress)})
+			l.tellAgents()
 		}
 	}
 	if last, now := l.host.LastID(), l.env.Now(); news.Heard > last || news.HeardProgress != 0 && news.HeardProgress > l.progress() {

@@ -12,19 +12,22 @@ const strayTable = 'Q'
 
 // A StrayHost is a Host whose nodes can tell it of such jobs.
 type StrayHost interface {
-	HasStrays(id uint64) bool
+	// StrayJobs returns a job, or those of an array, if they have any.
+	StrayJobs(id uint64) []uint64
 	KillStrays(id uint64)
 }
 
 func (l *Lobby) vetCancelOfLost(by caller, request *tuttiv1.CancelRequest) (do func(), _ error) {
 	id := request.Id
 	host, ok := l.host.(StrayHost)
-	if !ok || !by.admin || request.OnlyQueued || core.GroupOf(id) != l.group || l.isUnborn(id) || !host.HasStrays(id) && l.CancelledStray(id) == nil {
+	if !ok || !by.admin || request.OnlyQueued || core.GroupOf(id) != l.group || l.isUnborn(id) || len(host.StrayJobs(id)) == 0 && l.CancelledStray(id) == nil {
 		return nil, l.Absent(id)
 	}
 	return func() {
-		l.env.Put(core.NumberKey(strayTable, id), &tuttiv1.Summary{Id: id, State: tuttiv1.State_STATE_CANCELLED, Reason: cancelledBy(by.user) + ", after its record was lost"})
-		host.KillStrays(id)
+		for _, id := range append(host.StrayJobs(id), id) {
+			l.env.Put(core.NumberKey(strayTable, id), &tuttiv1.Summary{Id: id, State: tuttiv1.State_STATE_CANCELLED, Reason: cancelledBy(by.user) + ", after its record was lost"})
+			host.KillStrays(id)
+		}
 	}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -21,7 +22,9 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, nil
 	}
 	submission := jobspec.Prepare(l.site, l.group, call)
-	if id, err := submission.Earlier(l.env); id != 0 || err != nil {
+	if id, err := submission.Earlier(l.env); id != 0 && l.host.LastID()/core.MaxGroups >= core.RestoredNumbers && l.ownerOf(id) == "" {
+		return 0, cmp.Or(l.CheckSought(id), jobspec.KeyOfLostJob(id))
+	} else if id != 0 || err != nil {
 		return id, err
 	}
 	if l.History.AnyExpired() {
@@ -97,6 +100,9 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 	if err == nil && l.group == core.ParentGroup {
 		err = jobspec.NoTimeToStageIn(spec, l.env.Now())
 	}
+	if err == nil && l.MayUseKey != nil {
+		err = l.MayUseKey(spec)
+	}
 	if err == nil && jobspec.Crosses(spec.Pieces) {
 		err = l.MayCross(spec)
 	}
@@ -136,4 +142,12 @@ func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
 	}
 	l.awaitAll(id, ticket.GetAfter())
 	return id
+}
+
+// StartedKey returns the key of a live job or its array, or nil if it has none.
+func (l *Lobby) StartedKey(spec *tuttiv1.JobSpec, t *rows.Ticket) *wire.StartedKey {
+	if a := l.arrays[t.GetArray()]; a != nil {
+		spec = l.outlineOf(a)
+	}
+	return jobspec.CopyKey(l.env, spec.User, spec.Key)
 }

@@ -33,6 +33,7 @@ func (r *runner) sendGo(w *workflow) {
 			Job:      w.id,
 			Attempt:  w.row.Attempt,
 			Revision: w.row.Revision,
+			Key:      r.keyFor(w, pt.link),
 			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports, Groups: w.row.Groups, Sites: w.sites()},
 		}}})
 	}

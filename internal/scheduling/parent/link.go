@@ -35,7 +35,9 @@ type link struct {
 	// traits is nil unless the child has said how it differs from Tutti's own.
 	traits   *wire.Traits
 	reserved reserved
-	aims     aims
+	// keysAfter is that of the last question about keys.
+	keysAfter uint64
+	aims      aims
 	// unaiming takes those back from the partners of a closed link.
 	unaiming timers.Timer
 	// front has its first waiting workflows in order of rank, and some that have since left.

@@ -84,7 +84,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
 	p.lobby.MayLinger = g.mayLinger
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
-	p.lobby.MayLast = p.mayLast
+	p.lobby.MayLast, p.lobby.MayUseKey = p.mayLast, g.mayUseKey
 	p.lobby.MayBeUrgent, p.lobby.MayBeTenant, g.reservations.tenants = g.mayBeUrgent, g.mayBeTenant, map[string]int32{}
 	for _, cluster := range s.Clusters {
 		p.addLink(cluster)

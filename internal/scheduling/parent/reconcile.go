@@ -51,6 +51,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 		p.askForLateWord(l)
 	}
 	p.lobby.Connected(l.cluster.Group)
+	p.askForKeys(l, 0)
 	p.agreeing.repeatProbes(l)
 	p.unpark()
 }

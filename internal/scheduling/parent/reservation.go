@@ -210,6 +210,9 @@ func (g *registry) reservedOn(l *link) (list []*wire.Reserved) {
 			own.Begins = append(own.Begins, int64(r.Begin(n)))
 		}
 		if len(own.Pieces) > 0 {
+			if r.Classes != nil {
+				own.Classes = r.Classes[slices.Index(r.Spec.Pieces, own.Pieces[0])]
+			}
 			r.addLater(own, g.env.Now())
 			list = append(list, own)
 		}
@@ -245,6 +248,12 @@ func (p *Parent) takeLacks(l *link, m *wire.Lacks) {
 	}
 	l.reserved.lacks = m
 	for _, r := range slices.Clone(p.reservations.list) {
+		for i, piece := range r.Spec.Pieces {
+			if fewer := m.Classes[r.Spec.Name]; piece.Cluster == l.cluster.Name && 0 < fewer && m.Number == l.reserved.number && fewer < r.Classes[i] {
+				r.Classes[i] = fewer
+				p.env.Put(r.key(), r.ParentReservation)
+			}
+		}
 		links := p.linksOf(r)
 		if r.Granted || !every(links, func(l *link) bool { return l.open && l.reserved.lacks.GetNumber() == l.reserved.number }) {
 			continue

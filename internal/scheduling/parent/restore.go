@@ -45,7 +45,10 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 			return nil, false, err
 		}
 		counter.Restored, counter.Last, counter.RestoredAlone = counter.Last, counter.Last+r.Skip, r.Alone
-		counter.BackedUp = int64(r.Taken)
+		counter.BackedUp, counter.KeysHeard = int64(r.Taken), nil
+		if r.Alone && counter.KeysAfter == nil {
+			counter.KeysAfter = new(core.JobID(core.ParentGroup, counter.Restored))
+		}
 		value, err = proto.Marshal(counter)
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}

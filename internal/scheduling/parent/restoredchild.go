@@ -17,6 +17,8 @@ import (
 func (p *Parent) hearOfRestores(l *link, news *wire.JobNews) {
 	if news.Remnant != nil {
 		p.takeRemnant(l, news.Remnant)
+	} else if news.Keys != nil {
+		p.takeKeys(l, news.Keys)
 	} else if news.Fenced != nil {
 		p.setFence(l, false)
 	}

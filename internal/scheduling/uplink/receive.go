@@ -87,6 +87,7 @@ func (l *Link) Receive(m *wire.ToChild) {
 	case *wire.ToChild_Doubt:
 		l.doubt(Attempt{body.Doubt.Job, body.Doubt.Attempt}, core.Time(body.Doubt.Until))
 	case *wire.ToChild_Go:
+		l.keepKey(body.Go.Key)
 		l.book.Go(body.Go)
 	case *wire.ToChild_Extend:
 		l.book.Extend(body.Extend)

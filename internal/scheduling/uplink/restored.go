@@ -2,9 +2,12 @@ package uplink
 
 import "tutti/internal/contract/wire"
 
-// jobNews answers a restored parent's question about an attempt, and leaves any other news to the queue.
+// jobNews answers a restored parent's question about an attempt or keys, and leaves any other news to the queue.
 func (l *Link) jobNews(news *wire.JobNews) {
-	if news.Remnant == nil {
+	if news.Keys != nil {
+		l.tellKeys(news.Keys)
+		return
+	} else if news.Remnant == nil {
 		l.queue.JobNews(news)
 		return
 	}
