@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
@@ -145,14 +146,51 @@ func (s *stage) wantFirstPromise(id string) {
 	}
 }
 
-func TestKnownAWideJobReservesNothingPastHundredsOfSlots(t *testing.T) {
+// withFrequentSlots has a reservation take the second minute of every five.
+func withFrequentSlots(t *testing.T) *stage {
 	s := withGPUs(t, 4, 4, "")
 	often := reservation("night", minute, minute, on("a", 1))
 	often.Every = 5 * minute
 	s.send(0, often)
-	s.send(1, job("long", "zed", 48*hour, on("a", 2)))
+	return s
+}
+
+func TestAFarBookingIsPromisedBetweenSlotsAndNotAcrossOne(t *testing.T) {
+	s := withFrequentSlots(t)
+	s.RunUntil(5)
+	for _, far := range []float64{hour, 48 * hour, 300 * 24 * hour} {
+		for _, offset := range []float64{minute, 3 * minute} {
+			spec := booking(fmt.Sprint("at", far+offset), "bo", far+offset, 30, on("a", 8)).Spec(s.Zero())
+			planned, _ := sim.Ask[*tuttiv1.PlanResponse](s.Sim, core.ParentGroup, &tuttiv1.PlanRequest{Spec: spec})
+			_, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec})
+			if fits := offset > minute; (err == nil) != fits || (planned.GetStart() == spec.Begin) != fits {
+				t.Errorf("at %v s, the plan is %v, and the answer %v", far+offset, planned, err)
+			}
+		}
+	}
+	s.send(s.Now(), reservation("between", 100*hour+3*minute, 30, on("a", 8)))
+	if s.RunUntil(s.Now() + 10); len(s.reservations()) != 2 {
+		t.Error("a reservation that fits between two slots was refused")
+	}
+}
+
+func TestAWideJobIsReservedPastHundredsOfSlots(t *testing.T) {
+	if err := passesAFarWideJob(t, job("long", "zed", 48*hour, on("a", 2))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownAWideJobBehindALongQueueReservesNothingPastHundredsOfSlots(t *testing.T) {
+	knownbug.Expect(t, "F168", passesAFarWideJob(t, job("first", "zed", hour, on("a", 4)), ranked(20, job("next", "zed", 48*hour, on("a", 4)))))
+}
+
+func passesAFarWideJob(t *testing.T, ahead ...*trace.Line) error {
+	s := withFrequentSlots(t)
+	for i, line := range ahead {
+		s.send(1+float64(i)/2, line)
+	}
 	s.send(2, ranked(10, job("wide", "ann", minute, on("a", 8))))
 	s.send(3, job("lower", "zed", 96*hour, on("a", 2)))
 	s.RunUntil(10)
-	knownbug.Expect(t, "F168", errorIf(s.get("lower").Summary.State == running, "a lower job has delayed the wide one by two days"))
+	return errorIf(s.get("lower").Summary.State == running, "a lower job has delayed the wide one by two days")
 }

@@ -4315,15 +4315,14 @@ type Reserved struct {
 	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	Pieces  []*tuttiv1.Piece       `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	// Begins has the next slots, and later has some that follow. Any others begin at beyond or later, unless that is zero.
+	// Begins has the next slots. Any others begin at beyond or later, unless that is zero.
 	Begins []int64 `protobuf:"varint,5,rep,packed,name=begins,proto3" json:"begins,omitempty"`
 	Length int64   `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
 	Beyond int64   `protobuf:"varint,7,opt,name=beyond,proto3" json:"beyond,omitempty"`
 	// Until it is granted, it takes nothing unless its first slot can be had in full.
-	Granted bool    `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
-	Later   []int64 `protobuf:"varint,9,rep,packed,name=later,proto3" json:"later,omitempty"`
-	// The last slot ends then, unless this is zero.
-	End int64 `protobuf:"varint,10,opt,name=end,proto3" json:"end,omitempty"`
+	Granted bool `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	// Schedule has only the times of all its slots. Formats 1 to 6 lack it.
+	Schedule *tuttiv1.Reservation `protobuf:"bytes,12,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// Classes counts those that the cluster had when it was made.
 	Classes       int32 `protobuf:"varint,11,opt,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4416,18 +4415,11 @@ func (x *Reserved) GetGranted() bool {
 	return false
 }
 
-func (x *Reserved) GetLater() []int64 {
+func (x *Reserved) GetSchedule() *tuttiv1.Reservation {
 	if x != nil {
-		return x.Later
+		return x.Schedule
 	}
 	return nil
-}
-
-func (x *Reserved) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
 }
 
 func (x *Reserved) GetClasses() int32 {
@@ -5345,7 +5337,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x128\n" +
-	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\x99\x02\n" +
+	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\xb0\x02\n" +
 	"\bReserved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5354,11 +5346,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06begins\x18\x05 \x03(\x03R\x06begins\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06beyond\x18\a \x01(\x03R\x06beyond\x12\x18\n" +
-	"\agranted\x18\b \x01(\bR\agranted\x12\x14\n" +
-	"\x05later\x18\t \x03(\x03R\x05later\x12\x10\n" +
-	"\x03end\x18\n" +
-	" \x01(\x03R\x03end\x12\x18\n" +
-	"\aclasses\x18\v \x01(\x05R\aclasses\"\x9d\x02\n" +
+	"\agranted\x18\b \x01(\bR\agranted\x121\n" +
+	"\bschedule\x18\f \x01(\v2\x15.tutti.v1.ReservationR\bschedule\x12\x18\n" +
+	"\aclasses\x18\v \x01(\x05R\aclassesJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\x9d\x02\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x05lacks\x18\x02 \x03(\v2\x16.tutti.wire.Lacks.LackR\x05lacks\x128\n" +
@@ -5408,72 +5400,73 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_tutti_wire_link_proto_goTypes = []any{
-	(Phase)(0),             // 0: tutti.wire.Phase
-	(*ToChild)(nil),        // 1: tutti.wire.ToChild
-	(*ToParent)(nil),       // 2: tutti.wire.ToParent
-	(*Traits)(nil),         // 3: tutti.wire.Traits
-	(*Part)(nil),           // 4: tutti.wire.Part
-	(*SharedOrder)(nil),    // 5: tutti.wire.SharedOrder
-	(*Watch)(nil),          // 6: tutti.wire.Watch
-	(*Watched)(nil),        // 7: tutti.wire.Watched
-	(*Survey)(nil),         // 8: tutti.wire.Survey
-	(*Openings)(nil),       // 9: tutti.wire.Openings
-	(*Aims)(nil),           // 10: tutti.wire.Aims
-	(*Aim)(nil),            // 11: tutti.wire.Aim
-	(*Withdraw)(nil),       // 12: tutti.wire.Withdraw
-	(*Rank)(nil),           // 13: tutti.wire.Rank
-	(*JobNews)(nil),        // 14: tutti.wire.JobNews
-	(*Ask)(nil),            // 15: tutti.wire.Ask
-	(*Quote)(nil),          // 16: tutti.wire.Quote
-	(*Hope)(nil),           // 17: tutti.wire.Hope
-	(*Growth)(nil),         // 18: tutti.wire.Growth
-	(*AskEstimates)(nil),   // 19: tutti.wire.AskEstimates
-	(*Estimates)(nil),      // 20: tutti.wire.Estimates
-	(*Decline)(nil),        // 21: tutti.wire.Decline
-	(*Nudge)(nil),          // 22: tutti.wire.Nudge
-	(*Hold)(nil),           // 23: tutti.wire.Hold
-	(*Held)(nil),           // 24: tutti.wire.Held
-	(*Commit)(nil),         // 25: tutti.wire.Commit
-	(*Fallback)(nil),       // 26: tutti.wire.Fallback
-	(*Retime)(nil),         // 27: tutti.wire.Retime
-	(*Settle)(nil),         // 28: tutti.wire.Settle
-	(*Abort)(nil),          // 29: tutti.wire.Abort
-	(*Doubt)(nil),          // 30: tutti.wire.Doubt
-	(*Go)(nil),             // 31: tutti.wire.Go
-	(*Extend)(nil),         // 32: tutti.wire.Extend
-	(*SignalPart)(nil),     // 33: tutti.wire.SignalPart
-	(*Cues)(nil),           // 34: tutti.wire.Cues
-	(*Release)(nil),        // 35: tutti.wire.Release
-	(*Payer)(nil),          // 36: tutti.wire.Payer
-	(*Forget)(nil),         // 37: tutti.wire.Forget
-	(*Standby)(nil),        // 38: tutti.wire.Standby
-	(*Partners)(nil),       // 39: tutti.wire.Partners
-	(*Inventory)(nil),      // 40: tutti.wire.Inventory
-	(*Recount)(nil),        // 41: tutti.wire.Recount
-	(*Report)(nil),         // 42: tutti.wire.Report
-	(*Places)(nil),         // 43: tutti.wire.Places
-	(*Prolong)(nil),        // 44: tutti.wire.Prolong
-	(*Room)(nil),           // 45: tutti.wire.Room
-	(*Reserve)(nil),        // 46: tutti.wire.Reserve
-	(*Reserved)(nil),       // 47: tutti.wire.Reserved
-	(*Lacks)(nil),          // 48: tutti.wire.Lacks
-	(*Remnant)(nil),        // 49: tutti.wire.Remnant
-	(*StartedKey)(nil),     // 50: tutti.wire.StartedKey
-	(*StartedKeys)(nil),    // 51: tutti.wire.StartedKeys
-	(*JobNews_End)(nil),    // 52: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 53: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 54: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 55: tutti.wire.Lacks.Lack
-	nil,                    // 56: tutti.wire.Lacks.ClassesEntry
-	(*Visit)(nil),          // 57: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 58: tutti.v1.Piece
-	(*Task)(nil),           // 59: tutti.wire.Task
-	(*Meeting)(nil),        // 60: tutti.wire.Meeting
-	(*Signals)(nil),        // 61: tutti.wire.Signals
-	(Outcome)(0),           // 62: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 63: tutti.wire.RunStatus
-	(*Place)(nil),          // 64: tutti.wire.Place
-	(tuttiv1.State)(0),     // 65: tutti.v1.State
+	(Phase)(0),                  // 0: tutti.wire.Phase
+	(*ToChild)(nil),             // 1: tutti.wire.ToChild
+	(*ToParent)(nil),            // 2: tutti.wire.ToParent
+	(*Traits)(nil),              // 3: tutti.wire.Traits
+	(*Part)(nil),                // 4: tutti.wire.Part
+	(*SharedOrder)(nil),         // 5: tutti.wire.SharedOrder
+	(*Watch)(nil),               // 6: tutti.wire.Watch
+	(*Watched)(nil),             // 7: tutti.wire.Watched
+	(*Survey)(nil),              // 8: tutti.wire.Survey
+	(*Openings)(nil),            // 9: tutti.wire.Openings
+	(*Aims)(nil),                // 10: tutti.wire.Aims
+	(*Aim)(nil),                 // 11: tutti.wire.Aim
+	(*Withdraw)(nil),            // 12: tutti.wire.Withdraw
+	(*Rank)(nil),                // 13: tutti.wire.Rank
+	(*JobNews)(nil),             // 14: tutti.wire.JobNews
+	(*Ask)(nil),                 // 15: tutti.wire.Ask
+	(*Quote)(nil),               // 16: tutti.wire.Quote
+	(*Hope)(nil),                // 17: tutti.wire.Hope
+	(*Growth)(nil),              // 18: tutti.wire.Growth
+	(*AskEstimates)(nil),        // 19: tutti.wire.AskEstimates
+	(*Estimates)(nil),           // 20: tutti.wire.Estimates
+	(*Decline)(nil),             // 21: tutti.wire.Decline
+	(*Nudge)(nil),               // 22: tutti.wire.Nudge
+	(*Hold)(nil),                // 23: tutti.wire.Hold
+	(*Held)(nil),                // 24: tutti.wire.Held
+	(*Commit)(nil),              // 25: tutti.wire.Commit
+	(*Fallback)(nil),            // 26: tutti.wire.Fallback
+	(*Retime)(nil),              // 27: tutti.wire.Retime
+	(*Settle)(nil),              // 28: tutti.wire.Settle
+	(*Abort)(nil),               // 29: tutti.wire.Abort
+	(*Doubt)(nil),               // 30: tutti.wire.Doubt
+	(*Go)(nil),                  // 31: tutti.wire.Go
+	(*Extend)(nil),              // 32: tutti.wire.Extend
+	(*SignalPart)(nil),          // 33: tutti.wire.SignalPart
+	(*Cues)(nil),                // 34: tutti.wire.Cues
+	(*Release)(nil),             // 35: tutti.wire.Release
+	(*Payer)(nil),               // 36: tutti.wire.Payer
+	(*Forget)(nil),              // 37: tutti.wire.Forget
+	(*Standby)(nil),             // 38: tutti.wire.Standby
+	(*Partners)(nil),            // 39: tutti.wire.Partners
+	(*Inventory)(nil),           // 40: tutti.wire.Inventory
+	(*Recount)(nil),             // 41: tutti.wire.Recount
+	(*Report)(nil),              // 42: tutti.wire.Report
+	(*Places)(nil),              // 43: tutti.wire.Places
+	(*Prolong)(nil),             // 44: tutti.wire.Prolong
+	(*Room)(nil),                // 45: tutti.wire.Room
+	(*Reserve)(nil),             // 46: tutti.wire.Reserve
+	(*Reserved)(nil),            // 47: tutti.wire.Reserved
+	(*Lacks)(nil),               // 48: tutti.wire.Lacks
+	(*Remnant)(nil),             // 49: tutti.wire.Remnant
+	(*StartedKey)(nil),          // 50: tutti.wire.StartedKey
+	(*StartedKeys)(nil),         // 51: tutti.wire.StartedKeys
+	(*JobNews_End)(nil),         // 52: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),       // 53: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil),      // 54: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),          // 55: tutti.wire.Lacks.Lack
+	nil,                         // 56: tutti.wire.Lacks.ClassesEntry
+	(*Visit)(nil),               // 57: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),       // 58: tutti.v1.Piece
+	(*Task)(nil),                // 59: tutti.wire.Task
+	(*Meeting)(nil),             // 60: tutti.wire.Meeting
+	(*Signals)(nil),             // 61: tutti.wire.Signals
+	(Outcome)(0),                // 62: tutti.wire.Outcome
+	(*RunStatus)(nil),           // 63: tutti.wire.RunStatus
+	(*Place)(nil),               // 64: tutti.wire.Place
+	(*tuttiv1.Reservation)(nil), // 65: tutti.v1.Reservation
+	(tuttiv1.State)(0),          // 66: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5550,18 +5543,19 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	45, // 71: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
 	47, // 72: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
 	58, // 73: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	55, // 74: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	56, // 75: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	4,  // 76: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	59, // 77: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	50, // 78: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	65, // 79: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	52, // 80: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	65, // 74: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	55, // 75: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	56, // 76: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	4,  // 77: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	59, // 78: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	50, // 79: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	66, // 80: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	52, // 81: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

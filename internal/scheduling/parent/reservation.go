@@ -27,8 +27,6 @@ const (
 	// The clusters plan the slots of the next slotsAhead, but at least two and at most mostSlots.
 	slotsAhead = 8 * 24 * time.Hour
 	mostSlots  = 32
-	// They keep the nodes of laterSlots more, and after those for all the time until the last has ended.
-	laterSlots = 512
 	// reservationsEach bounds an account's.
 	reservationsEach = 16
 	notReserved      = "not reserved: "
@@ -213,24 +211,18 @@ func (g *registry) reservedOn(l *link) (list []*wire.Reserved) {
 			if r.Classes != nil {
 				own.Classes = r.Classes[slices.Index(r.Spec.Pieces, own.Pieces[0])]
 			}
-			r.addLater(own, g.env.Now())
+			r.addLater(own)
 			list = append(list, own)
 		}
 	}
 	return list
 }
 
-// addLater completes a message. A reservation that lasts over ten years counts as endless.
-func (r *reservation) addLater(m *wire.Reserved, now core.Time) {
-	n, far := r.end, r.After(now.Add(10*366*24*time.Hour))
-	for ; n < min(far, r.end+laterSlots); n++ {
-		m.Later = append(m.Later, int64(r.Begin(n)))
-	}
-	if n < r.Count() {
-		m.Beyond = int64(r.Begin(n))
-	}
-	if far == r.Count() {
-		m.End = int64(r.End(far - 1))
+// addLater tells of the slots that a message does not list.
+func (r *reservation) addLater(m *wire.Reserved) {
+	if spec := r.Spec; r.end < r.Count() {
+		m.Beyond = int64(r.Begin(r.end))
+		m.Schedule = &tuttiv1.Reservation{Begin: spec.Begin, Length: spec.Length, Period: spec.Period, Times: spec.Times, Shifts: spec.Shifts}
 	}
 }
 

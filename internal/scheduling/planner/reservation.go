@@ -59,6 +59,9 @@ type reservation struct {
 	slots []slot
 	// beyond is in padded. It stands for the slots that are too far ahead to be listed.
 	beyond []Span
+	// Its slots have gaps between them up to solidFrom, which is zero if all have, and then for a while after each of openings.
+	solidFrom int64
+	openings  []int64
 	// taken is what its tenants have.
 	taken []Span
 	// owed is the idle node-seconds up to owedUntil that have not been charged.
@@ -130,7 +133,11 @@ func (p *Planner) KeepReservations() {
 	if all := &p.reservations; all.list != nil && !slices.Equal(all.fittedTo, p.capacity) {
 		all.fittedTo, all.unfit = slices.Clone(p.capacity), true
 	}
-	p.layReservations()
+	if p.layReservations(); p.moveOpenings() {
+		p.reservations.unfit = true
+		p.layReservations()
+		p.Replan()
+	}
 }
 
 // fitReservations chooses each slot's lots, and finds what it lacks.
@@ -223,7 +230,7 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 		}
 	}
 	if n := len(r.slots); n > 0 {
-		r.beyond = r.unlisted(from, lead, int64(core.HoldLength(0)+m.Tail))
+		r.beyond = p.unlisted(r, from, lead, int64(core.HoldLength(0)+m.Tail))
 	}
 	if n := len(r.beyond); n > 0 {
 		take := p.takeFor(r, r.Takes[len(r.slots)-1].Nodes, line, Span{From: r.beyond[0].From, Until: r.beyond[n-1].Until})
@@ -237,22 +244,6 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 		p.reservations.keeper.SaveReservation(r.ChildReservation)
 	}
 	return lacks
-}
-
-// unlisted returns the times of the slots that follow the listed ones, with their margins. Those that are too many to name count as one.
-func (r *reservation) unlisted(from, lead, tail int64) (spans []Span) {
-	for _, begin := range r.Spec.Later {
-		s := Span{From: max(from, begin-lead), Until: begin + r.Spec.Length + tail}
-		spans, from = append(spans, s), s.Until
-	}
-	if r.Spec.Beyond == 0 {
-		return spans
-	}
-	rest := Span{From: max(from, r.Spec.Beyond-lead), Until: plan.Never}
-	if r.Spec.End != 0 {
-		rest.Until = r.Spec.End + tail
-	}
-	return append(spans, rest)
 }
 
 // takeFor keeps to the nodes of each class that a slot had, if they are free. For any that it lacks, it prefers those that come free before its end.
