@@ -122,3 +122,17 @@ func TestAJobThatIsAdoptedBesideAnUnheardMachineGetsItsReplacementAtTheFence(t *
 		t.Errorf("after the fence it is %v", job)
 	}
 }
+
+func TestARestoredParentChargesTheGraceOfAWorkflowThatItsClustersHaveForgotten(t *testing.T) {
+	s := replicated(t)
+	line := preemptible("w", 20, on("a", 1), on("b", 1))
+	s.send(0, line)
+	s.send(20, &trace.Line{Cancel: "w"})
+	s.restore(parent, 22, 60, 65)
+	s.RunUntil(59)
+	charged := s.get("w").Summary.NodeSeconds
+	s.RunUntil(90)
+	if now := s.get("w").Summary.NodeSeconds; now != charged || charged < 50 {
+		t.Errorf("it was charged %.1f node-seconds, and is now charged %.1f", charged, now)
+	}
+}

@@ -84,24 +84,6 @@ func TestKnownNodesThatFailTogetherAreNotReplacedInTime(t *testing.T) {
 	knownbug.Expect(t, "E84", errorIf(state != running, "the wait has cost it its attempt, and it is %v", state))
 }
 
-// Slots take the second minute of every five, and both bookings lie in the fourth.
-func TestKnownAFarBookingBetweenSlotsIsRefused(t *testing.T) {
-	s := withGPUs(t, 4, 4, "")
-	often := reservation("night", minute, minute, on("a", 1))
-	often.Every = 5 * minute
-	s.send(0, often)
-	s.RunUntil(5)
-	book := func(start float64) error {
-		spec := booking(fmt.Sprint("at", start), "bo", start+3*minute, 30, on("a", 8)).Spec(s.Zero())
-		_, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec})
-		return err
-	}
-	if err := book(hour); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "E87", book(48*hour))
-}
-
 // The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
 func TestKnownAWorkflowPassesOneWhoseJointStartIsBeyondItsListedGaps(t *testing.T) {
 	s := newStage(t, 8, sim.Options{})

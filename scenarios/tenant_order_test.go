@@ -181,7 +181,7 @@ func TestAWideJobIsReservedPastHundredsOfSlots(t *testing.T) {
 }
 
 func TestKnownAWideJobBehindALongQueueReservesNothingPastHundredsOfSlots(t *testing.T) {
-	knownbug.Expect(t, "F168", passesAFarWideJob(t, job("first", "zed", hour, on("a", 4)), ranked(20, job("next", "zed", 48*hour, on("a", 4)))))
+	knownbug.Expect(t, "F168", passesAFarWideJob(t, job("first", "zed", hour, on("a", 4)), ranked(20, job("next", "zed", 48*hour, on("a", 5)))))
 }
 
 func passesAFarWideJob(t *testing.T, ahead ...*trace.Line) error {

@@ -3555,7 +3555,9 @@ type Forget struct {
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// ChargedUntil is set for a hetjob. A piece that stood by for longer is not charged for that.
-	ChargedUntil  int64 `protobuf:"varint,3,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
+	ChargedUntil int64 `protobuf:"varint,3,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
+	// End is its last report, if that came after its workflow had finished. The child keeps it, as the answer to any later Release.
+	End           *Report `protobuf:"bytes,530,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3609,6 +3611,13 @@ func (x *Forget) GetChargedUntil() int64 {
 		return x.ChargedUntil
 	}
 	return 0
+}
+
+func (x *Forget) GetEnd() *Report {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 // Standby takes the place of a Forget while some machine of a hetjob's attempt has yet to be heard.
@@ -5282,11 +5291,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\"5\n" +
 	"\x05Payer\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"Y\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x80\x01\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12#\n" +
-	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"\x95\x01\n" +
+	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\x12%\n" +
+	"\x03end\x18\x92\x04 \x01(\v2\x12.tutti.wire.ReportR\x03end\"\x95\x01\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12!\n" +
@@ -5533,29 +5543,30 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	62, // 61: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
 	26, // 62: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
 	36, // 63: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	42, // 64: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 65: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	63, // 66: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	63, // 67: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	45, // 68: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	36, // 69: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	64, // 70: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	45, // 71: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	47, // 72: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	58, // 73: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	65, // 74: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
-	55, // 75: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	56, // 76: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	4,  // 77: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	59, // 78: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	50, // 79: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	66, // 80: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	52, // 81: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	42, // 64: tutti.wire.Forget.end:type_name -> tutti.wire.Report
+	42, // 65: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 66: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	63, // 67: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	63, // 68: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	45, // 69: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	36, // 70: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	64, // 71: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	45, // 72: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	47, // 73: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	58, // 74: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	65, // 75: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	55, // 76: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	56, // 77: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	4,  // 78: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	59, // 79: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	50, // 80: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	66, // 81: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	52, // 82: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

@@ -3,8 +3,6 @@ package explore
 import (
 	"strings"
 	"testing"
-
-	"tutti/internal/contract/knownbug"
 )
 
 // failureOf returns a seed's failure, which must have some words, or nil if none of many timings has one.
@@ -24,10 +22,6 @@ func failureOf(t *testing.T, seed uint64, words string) error {
 		}
 	}
 	return nil
-}
-
-func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
-	knownbug.Expect(t, "a restored parent forgets", failureOf(t, 19219531973991374, "j21 used from 80."))
 }
 
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {

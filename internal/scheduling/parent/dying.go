@@ -108,7 +108,7 @@ func (r *runner) endIfGone(d *rows.ParentDying) bool {
 	return true
 }
 
-// reconcileDying takes an attempt that a child no longer knows to be gone from it.
+// reconcileDying takes an attempt that a child no longer knows to be gone from it. If a restore may have lost its end, the child is asked for that.
 func (r *runner) reconcileDying(l *link, inventory *wire.Inventory) {
 	known := map[uint64]bool{}
 	for _, report := range inventory.Reports {
@@ -117,8 +117,12 @@ func (r *runner) reconcileDying(l *link, inventory *wire.Inventory) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.dying)) {
-		if !known[id] {
-			r.gone(l, id, r.dying[id].Attempt)
+		switch d := r.dying[id]; {
+		case known[id]:
+		case r.counter.RestoredAlone && id/core.MaxGroups <= r.counter.Restored && !l.remote() && slices.Contains(d.Groups, l.number()):
+			r.sendRelease(l, id, d.Attempt, wire.Outcome_OUTCOME_CANCELLED)
+		default:
+			r.gone(l, id, d.Attempt)
 		}
 	}
 }

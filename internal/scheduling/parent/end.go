@@ -50,7 +50,11 @@ func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, end *wire.Re
 	switch {
 	case heard && end.Lingers:
 	case heard:
-		r.sendForget(l, job, attempt, chargedUntil)
+		m := &wire.Forget{Job: job, Attempt: attempt, ChargedUntil: int64(chargedUntil)}
+		if r.dying[job].GetAttempt() == attempt && len(end.Pieces) > 0 && !l.remote() && !r.env.Faultless() {
+			m.End = end
+		}
+		r.sendForget(l, m)
 	case standby != nil:
 		r.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
 		if home := r.link(int(standby.Groups[0])); home != l && !standby.Heard {

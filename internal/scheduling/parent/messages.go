@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -61,6 +60,6 @@ func (g *registry) sendRelease(l *link, job uint64, attempt uint32, outcome wire
 	g.send(l, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 }
 
-func (g *registry) sendForget(l *link, job uint64, attempt uint32, chargedUntil core.Time) {
-	g.send(l, &wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: job, Attempt: attempt, ChargedUntil: int64(chargedUntil)}}})
+func (g *registry) sendForget(l *link, m *wire.Forget) {
+	g.send(l, &wire.ToChild{Body: &wire.ToChild_Forget{Forget: m}})
 }

@@ -86,7 +86,7 @@ func (n *negotiator) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
 // turnAway undoes join, once the hold has been aborted.
 func (n *negotiator) turnAway(w *workflow, pt *part) {
 	if pt.ended() {
-		n.sendForget(pt.link, w.id, w.row.Attempt, 0)
+		n.sendForget(pt.link, &wire.Forget{Job: w.id, Attempt: w.row.Attempt})
 	}
 	n.sendWithdraw(w, pt)
 	delete(pt.link.parts, w.id)

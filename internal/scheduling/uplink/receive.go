@@ -95,9 +95,10 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.book.Signal(body.Signal)
 	case *wire.ToChild_Release:
 		if !l.book.Release(body.Release) {
-			l.reportMissing(body.Release.Job, body.Release.Attempt, "")
+			l.reportForgotten(body.Release.Job, body.Release.Attempt)
 		}
 	case *wire.ToChild_Forget:
+		l.keepEnd(body.Forget)
 		l.book.Forget(body.Forget)
 	case *wire.ToChild_Standby:
 		l.book.Standby(body.Standby)

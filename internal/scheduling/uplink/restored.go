@@ -1,6 +1,26 @@
 package uplink
 
-import "tutti/internal/contract/wire"
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// endTable has the ends that the parent's backup of a finished workflow may lack.
+const endTable = 'E'
+
+func (l *Link) keepEnd(m *wire.Forget) {
+	if m.End != nil {
+		l.env.Put(core.NumberKey(endTable, m.Job, uint64(m.Attempt)), m.End)
+	}
+}
+
+func (l *Link) reportForgotten(job uint64, attempt uint32) {
+	if end := new(wire.Report); l.env.Get(core.NumberKey(endTable, job, uint64(attempt)), end) {
+		l.Report(end)
+	} else {
+		l.reportMissing(job, attempt, "")
+	}
+}
 
 // jobNews answers a restored parent's question about an attempt or keys, and leaves any other news to the queue.
 func (l *Link) jobNews(news *wire.JobNews) {
