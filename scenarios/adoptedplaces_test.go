@@ -78,12 +78,19 @@ func TestALostNodeThatComesBackAmongOthersStagesInUnderTheNumberThatItGets(t *te
 }
 
 func TestARestoredJobKeepsNoNodeWhoseReplacementWasReplaced(t *testing.T) {
+	for _, later := range []float64{0, hour} {
+		keepsNoneOfTwoLostNodes(t, later)
+	}
+}
+
+// The first of them is back for the restore, with its share, and the second so much later.
+func keepsNoneOfTwoLostNodes(t *testing.T, later float64) {
 	withEitherBackup(t, func(t *testing.T, backup float64) {
 		s, shards := sharded(t, 2)
 		s.restore("a", backup, 85, 90)
 		for i, node := range []string{"a2", "a3"} {
 			s.RunUntil(30 + 25*float64(i))
-			s.silence(trace.Isolate, node, 87-s.Now())
+			s.silence(trace.Isolate, node, 87-s.Now()+later*float64(i))
 			s.RunUntil(s.Now() + 10)
 			ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
 		}

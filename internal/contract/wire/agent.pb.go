@@ -2978,7 +2978,9 @@ type Greeting struct {
 	// Unconfined says why it runs no script in its slices, if it has any.
 	Unconfined string `protobuf:"bytes,570,opt,name=unconfined,proto3" json:"unconfined,omitempty"`
 	// Progress is the last that it has been told. It is unset if the agent keeps none.
-	Progress      *Progress `protobuf:"bytes,530,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,530,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Host is where its own site file has it.
+	Host          string `protobuf:"bytes,531,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3060,6 +3062,13 @@ func (x *Greeting) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Greeting) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 // ShareState is the whole state of a share.
@@ -4013,7 +4022,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bCueShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\bR\x05begin\x12\x1c\n" +
-	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\xe5\x01\n" +
+	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\xfa\x01\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
@@ -4023,7 +4032,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
-	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\"\xaf\r\n" +
+	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xaf\r\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +

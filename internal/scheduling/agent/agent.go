@@ -62,7 +62,7 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		env:       env,
 		host:      cluster.HostOf(number),
 		scheduler: core.Peer{Group: cluster.Group},
-		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
+		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number), Host: cluster.HostOf(number)},
 		scripts:   scripts,
 		health:    newHealth(cluster),
 		preparing: preparing{programs: &cluster.Programs},

@@ -31,7 +31,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	f.welcome(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
-	p.keepsProgress = inventory.Greeting.Progress != nil
+	p.host, p.keepsProgress = inventory.Greeting.Host, inventory.Greeting.Progress != nil
 	if p.unconfined != inventory.Greeting.Unconfined {
 		p.unconfined, f.unconfined = inventory.Greeting.Unconfined, nil
 	}

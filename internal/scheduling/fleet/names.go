@@ -10,7 +10,7 @@ import (
 // name writes the run's nodes, with the lead first, into its new status.
 func (f *Fleet) name(r *Run, status *wire.RunStatus) {
 	if r.lead != nil {
-		status.Lead = f.cluster.Agents[r.lead.agent.number-1].Host
+		status.Lead = f.hostOf(r.lead.agent)
 	}
 	nodes := f.nodesIn(r)
 	status.Nodes = f.hostList(nodes)

@@ -36,6 +36,7 @@ type peer struct {
 	noCgroup      bool
 	keepsProgress bool
 	unconfined    string
+	host          string
 	incarnation   uint64
 	machine       uint64
 	place         uint64
@@ -122,6 +123,14 @@ func (f *Fleet) shareOn(p *peer, id uint64) *share {
 
 func (f *Fleet) hosts(agent int, node int32) bool {
 	return node >= 0 && int(node) < len(f.cluster.Nodes) && f.cluster.Nodes[node].Agent == agent
+}
+
+// hostOf returns where an agent runs. The site file no longer says that of one whose nodes have all been removed.
+func (f *Fleet) hostOf(p *peer) string {
+	if p.host != "" && f.cluster.Vacant(p.number) {
+		return p.host
+	}
+	return f.cluster.Agents[p.number-1].Host
 }
 
 func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {

@@ -26,3 +26,21 @@ func TestARestoredRunRepeatsNoVersion(t *testing.T) {
 		t.Errorf("its first loss since the restore is version %d", version)
 	}
 }
+
+func TestARunOnARemovedNodeKeepsItsAddress(t *testing.T) {
+	cluster := newCluster(8, 1, 1)
+	cluster.Agents[0].Host = "192.0.2.1"
+	w := newWorld(t, cluster)
+	w.do(func(f *Fleet) {
+		if _, err := f.Launch(job1, &wire.Task{Limit: int64(time.Hour), Runtime: int64(time.Hour)}, []int32{1}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.pass(time.Second)
+	cluster.Nodes[0].Removed, cluster.Agents[0].Host = true, "127.0.0.1"
+	w.failOver()
+	w.connectAll()
+	if host := w.fleet.hostOf(w.fleet.runs[job1].shares[0].agent); host != "192.0.2.1" {
+		t.Errorf("a restart would announce it at %s", host)
+	}
+}

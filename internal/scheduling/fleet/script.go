@@ -13,7 +13,7 @@ import (
 // addScript completes the order to start a share of a run that has a script.
 func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	r := s.run
-	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host, Dir: r.script.Dir, WithSlices: f.cluster.HasSlices()}
+	order.Setting = &wire.Setting{Host: f.hostOf(s.agent), Dir: r.script.Dir, WithSlices: f.cluster.HasSlices()}
 	order.Setting.Slices = agent.SlicesAmong(f.cluster, s.agent.number, s.row.Nodes...)
 	if r.script.Guest {
 		order.Setting.Dir = "" // Only the script's node expands it.

@@ -71,6 +71,7 @@ func OfStageIn(order *wire.StartShare, node string, owner *user.User) []string {
 // OfProlog returns all that a prolog or an epilog is told. Nothing of it is the job's own environment, since it runs as root.
 func OfProlog(chore *wire.Chore, cluster string, gpus int, owner *user.User) []string {
 	order, task, context := chore.Job, chore.Job.Task, "prolog_slurmd"
+	gpus = gpusOf(chore, gpus)
 	// It is not confined, so it is told the machine's own numbers of a slice's GPUs.
 	first, exclusive := 0, "NODE"
 	if _, slice := NamingOf(order).CutSlice(chore.Node); slice > 0 {
@@ -101,4 +102,16 @@ func ofExit(code int32) []string {
 		code, signal = 0, code-128
 	}
 	return []string{fmt.Sprint("SLURM_JOB_EXIT_CODE=", code<<8|signal), fmt.Sprintf("SLURM_JOB_EXIT_CODE2=%d:%d", code, signal), "SLURM_JOB_DERIVED_EC=0"}
+}
+
+// gpusOf returns the scheduler's count for a chore's node, since the agent's may be from before an edit. Orders of formats 1 to 6 have none.
+func gpusOf(chore *wire.Chore, agents int) int {
+	setting := chore.Job.Setting
+	if counts := setting.GetNodeGpus(); len(counts) > 0 {
+		if i := slices.Index(NodeNames(setting.Nodes), chore.Node); 0 <= i && i < len(counts) {
+			return int(counts[i])
+		}
+		return agents
+	}
+	return cmp.Or(int(setting.GetGpus()), agents)
 }
