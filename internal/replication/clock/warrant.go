@@ -17,7 +17,7 @@ const (
 
 const (
 	// longestOutage bounds how far ahead wall clocks can put site time unaided, even if they are all wrong alike.
-	longestOutage = 5 * time.Second
+	longestOutage = 24 * time.Hour
 	// serverWait is how long a machine that had a time server waits for it after a boot.
 	serverWait = 10 * time.Minute
 	// roughly is how close plausible clocks must be to agree. With no time server they part by a second or two a day.
