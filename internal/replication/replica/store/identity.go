@@ -39,7 +39,7 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 	batch, unchained := s.db.NewBatch(), found && s.writes == 0
 	s.setMessage(batch, identityKey, want)
 	if found && have.Format < markedFormat && !s.Empty() {
-		s.state.Inherited, s.state.Uncompared = true, unchained
+		s.state.Inherited, s.state.Uncompared = true, unchained && s.replicas > 1
 		s.setMessage(batch, stateKey, s.state)
 	}
 	s.link(batch)
