@@ -133,10 +133,7 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 	case tableUsage:
 		row := &rows.ChildUsage{}
 		c.loaded.usage = append(c.loaded.usage, row)
-		if err := proto.Unmarshal(value, row); err != nil || row.HalfLife != 0 || c.site.FirstHalfLife != 0 {
-			return err
-		}
-		return fmt.Errorf("the usage of %s names no half-life: give the old one as first_half_life in roster.toml", row.User)
+		return proto.Unmarshal(value, row)
 	}
 	return fmt.Errorf("unknown table %q", key.Table())
 }
