@@ -132,9 +132,6 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
-	if heard, _ := dir.Processes(); len(heard) == 0 {
-		return "", errors.New("no process's folder is here to say who has been revoked since the backup: copy an agent's here")
-	}
 	dir.ReadHeard(authority.Revoked)
 	if err := b.JumpPast(dir, s, authority); err != nil {
 		return "", err
