@@ -106,18 +106,7 @@ func (c *Child) change(j *job, edit func(*job)) {
 
 func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 
-func (c host) Cancel(id uint64, reason string) {
-	j := c.jobs.get(id)
-	if j.queued() {
-		var idle int32
-		for _, free := range c.fleet.Free() {
-			idle += free
-		}
-		waited := max(0, c.env.Now().Sub(max(j.Submitted, core.Time(j.NotBefore))).Seconds())
-		c.occupancy.spend(c.planner.Tree.Member(j.spec.Account, j.spec.User), float64(min(idle, j.Asked()))*waited)
-	}
-	c.cancelJob(j, reason)
-}
+func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
 
 func (c host) Recall(id uint64) { c.fleet.Kill(c.jobs.get(id).runID(), wire.Outcome_OUTCOME_REQUEUED) }
 
