@@ -113,3 +113,14 @@ func TestKnownAPrologThatIsAddedLaterCanCostABookingItsStart(t *testing.T) {
 	s.RunUntil(106)
 	knownbug.Expect(t, "a prolog that is added after a booking", errorIf(s.get("booked").Summary.State != running, "it missed its start"))
 }
+
+func TestABookingTakesAPromisesNodesForAPrologThatIsAddedLater(t *testing.T) {
+	s := withGPUs(t, 1, 1, "")
+	s.send(0, booking("booked", "bea", 1000, 60, on("a", 2)))
+	s.send(1, fixed(from(900, job("before", "zed", 80, on("a", 2), on("b", 1)))))
+	s.RunUntil(19)
+	s.wantFirstPromise("before")
+	s.send(20, prolog("a1,g1", 30, 30))
+	s.RunUntil(1005)
+	s.wantFate("booked", running, "")
+}

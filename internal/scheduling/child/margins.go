@@ -176,13 +176,18 @@ func follow(margin *int64, wanted time.Duration) bool {
 func (k *timekeeper) redescribeQueue(pages, parts []uint64) {
 	k.after(&k.sweep, 0, func() {
 		some, later := min(len(parts), pagesInBatch*pageJobs), []uint64(nil)
+		overbooked := false
 		for _, job := range parts[:some] {
 			if room, done := k.planner.Redescribe(job); !done {
 				later = append(later, job)
 			} else if room != nil {
 				k.book.lay(k.book.of(room))
 				k.book.save(k.book.of(room))
+				overbooked = overbooked || k.planner.Overbooks(room)
 			}
+		}
+		if overbooked {
+			k.book.rebook(nil, "a booking needs its nodes for a prolog")
 		}
 		k.redescribeJobs(pages[:min(len(pages), pagesInBatch)])
 		k.spreading = len(pages) > pagesInBatch || some < len(parts)

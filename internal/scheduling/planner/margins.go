@@ -145,20 +145,39 @@ func (p *Planner) Redescribe(job uint64) (changed *Hold, done bool) {
 }
 
 // refitMargins shortens a hold's margins at once, and lengthens them as far as nothing else has the room.
+// For a new prolog, a booking also takes that of other promises, as it would to make up for lost nodes.
 func (p *Planner) refitMargins(h *Hold) {
 	claim, held, m := h.Row.Committed, h.Committed(), h.part.Margins()
-	lead, tail, now := claim.Lead, claim.Tail, int64(p.env.Now())
+	lead, tail, hadProlog, now := claim.Lead, claim.Tail, claim.Prolog, int64(p.env.Now())
 	m.allowIn(claim)
+	if more := claim.Tail - tail; more > 0 {
+		claim.Tail = tail + p.MayStay(held.Take, held.Until, held.Until+more) - held.Until
+	}
 	if more := claim.Lead - lead; more > 0 {
+		if h.part.spec.Booked && !hadProlog {
+			others := p.yieldingToLead(Span{From: held.From - more, Until: held.From})
+			h.part.overbooks = others != nil
+			defer lift(p.base, others)()
+		}
 		claim.Lead = lead + int64(sort.Search(int(more), func(less int) bool {
 			from := max(now, held.From-int64(less)-1)
 			return from < held.From && !within(held.Take, p.base.Free(from, held.From, nil))
 		}))
 	}
-	if more := claim.Tail - tail; more > 0 {
-		claim.Tail = tail + p.MayStay(held.Take, held.Until, held.Until+more) - held.Until
-	}
 }
+
+// yieldingToLead returns what holds have in a time, but for bookings and those that evict.
+func (p *Planner) yieldingToLead(lead Span) (spans []Span) {
+	for _, h := range p.holds.placed {
+		if part := h.Row.Part; !part.Booked && !part.Evicts && slices.ContainsFunc(h.spans, lead.overlaps) {
+			spans = append(spans, h.spans...)
+		}
+	}
+	return spans
+}
+
+// Overbooks reports whether Redescribe may have laid a hold over others. The host must then Rebook.
+func (p *Planner) Overbooks(h *Hold) bool { return h.part.overbooks }
 
 // Open reports whether no maintenance window closes a lot between now and a time.
 func (p *Planner) Open(lot int, until int64) bool {

@@ -127,6 +127,8 @@ type part struct {
 	// view is the plan at the part's rank when it was quoted, if the part has a
 	// choice of classes, may keep a spare, or was quoted over lower holds. Those are not in it.
 	view *plan.Timeline
+	// overbooks is set if its hold was given others' room when it was last described.
+	overbooks bool
 }
 
 func (p *Planner) newPart(spec *wire.Part) *part {
