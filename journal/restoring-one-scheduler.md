@@ -56,7 +56,8 @@ We went through every row that a child or a bridge writes.
 | --- | --- |
 | A finished workflow, and its bill | One decaying sum for each user, so fair-share stays right. No id, time or share of that sum can be told from it |
 | A waiting or promised one | Its sizes at most. A hold and its scripts go 25 s after the parent does |
-| Keys, unchosen alternatives, an array's other tasks, a partner's scripts | Nothing |
+| A key | [A copy](bugs/bug-E7-restored-parent-loses-later-work.md), if its workflow had go |
+| Unchosen alternatives, an array's other tasks, a partner's scripts | Nothing |
 | A reservation | Its next few slots, and not its end |
 
 Each could be had only by keeping the parent's data a second time, on the clusters. That is what its three replicas and a backup are for. A stub of each finished workflow would add a write on each of its clusters,

@@ -6,6 +6,7 @@
 
 **Cause.** The lost parent had saved the piece's end, and told its cluster to forget it.
 
-**Fix.** None, and none was built. A cluster could keep the end until the whole attempt has ended, which would mend that seed. But if all pieces end between the backup and the loss, no copy is left, as in [E7](bug-E7-restored-parent-loses-later-work.md).
+**Fix.** An end that comes after its workflow has finished goes back to the cluster with the order to forget, and stays on its disk. A restored parent asks for those of the workflows that were dying in its backup.
+The first proposal kept it only until the whole attempt had ended, which would have mended that seed alone. It costs a row for each such end, which never expires. Partners keep none: that is left to [E7](bug-E7-restored-parent-loses-later-work.md).
 
-**Test.** `TestARestoredParentChargesAGraceThatEndedAfterItsBackup` is expected to fail.
+**Test.** `TestARestoredParentChargesTheGraceOfAWorkflowThatItsClustersHaveForgotten`. The seed passed in all 150 timings.

@@ -6,6 +6,11 @@
 
 **Cause.** They were only on the parent's disks, and all of those are lost.
 
-**Fix.** None, and none was built. No restore can do better with what is left: a parent that never had the workflow leaves the same backup, and clusters that [know no more of it](../restoring-one-scheduler.md#what-no-cluster-has). To refuse every key that might be old would refuse new ones too. The one cure is to keep each of the parent's writes on more machines before it is acknowledged. That is what a replica is, and a site can put them beside its clusters. It would then be those whose loss a restore could not make good.
+**Fix, for keys.** Each go carries the key's row, and the cluster keeps it for good. A restored parent fetches those that are later than its backup, and takes no keyed workflow for a cluster until it has.
+A repeat then gets the rebuilt workflow, or exit code 7. The key of one that never started is free, as it should be. We had argued that only another replica could help, and a second reader disagreed.
 
-**Test.** `TestKnownARestoredParentForgetsALaterWorkflowAndItsKey` is expected to fail.
+It costs each cluster a row of about 100 bytes for each workflow, which never expires.
+
+**Still open.** The workflows themselves, their bills and later reservations are lost, and so are the keys of those that ran only at partners. To keep them is [to keep the parent's data twice](../restoring-one-scheduler.md#what-no-cluster-has), and that was not built.
+
+**Test.** `TestNoKeyRunsItsWorkflowAgainAfterTheParentsRestore`. `TestKnownARestoredParentForgetsALaterWorkflow` is expected to fail.

@@ -10,6 +10,9 @@
 
 A loss with no later submission was still missed. So neighbours also remember a scheduler's *progress*, which grows with every cancel, hold or end, and is told at once, at most every 2 s. It is kept in the range of job numbers, so a restore's jump passes it with no rule of its own. The log's index would not do, since a restore begins that afresh.
 
-**Cannot be fixed.** If the parent has gone back too, every disk is that of a site which was switched off at that moment. If it is out of reach, the cluster sees just what one sees that has restarted in a partition, and that one must go on. The first must hold its jobs and the second must not. No copy is left of the later jobs.
+A reader proposed waiting for a parent that is out of reach, but a cluster must work without it. Agents are better witnesses, since no pass runs until they have had time to report.
+Three in each cluster now keep its progress and the parent's in a file, and tell them as they connect.
 
-**Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs` and `TestALossWithNoLaterSubmissionIsNoticed`. `TestKnownNobodyNoticesIfTheParentGoesBackToo` is expected to fail.
+**Still open.** No copy is left of the later jobs. If those agents have gone back too or are away, all that is in reach is a site which was switched off at that moment. A loss of under 2 s may be missed.
+
+**Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs`, `TestALossWithNoLaterSubmissionIsNoticed` and `TestAgentsNoticeThatAClusterAndTheParentHaveGoneBack`. `TestKnownNobodyNoticesIfTheAgentsForgetToo` is expected to fail.

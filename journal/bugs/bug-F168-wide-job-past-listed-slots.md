@@ -4,8 +4,10 @@
 
 **Cause.** From the first unlisted slot on, the nodes counted as taken for ever. E87 has the same cause.
 
-**Fix.** The parent sends 512 more begins, and the last slot's end. It sends times and no period, since changes of clock shift them.
+**Fix.** The cluster works the slots out from the period and the shifts. It lays 512 past the listed ones. Beyond those it lays 16 at each booking, each slot of a younger reservation, and each of the first 64 times at which runs, holds or windows begin or end.
+That closes E87. There may be millions of slots, so the rest count as one.
 
-**Still open** past those slots, which is 22 days for an hourly reservation. To leave the rest out of the plan would give a job that fits no gap a reserved start there, and that would keep out every longer job for good.
+**Still open** for a wide job whose start lies past those 512 only because of jobs that are themselves waiting. It is reserved once they have started. To leave the rest out of the plan would give a job that fits no gap a reserved start there, and that would keep out every longer job for good.
+A pass could open gaps as it goes, but its pruning assumes that a line only loses room. That was not tried.
 
-**Test:** `TestAWideJobIsReservedBetweenDistantSlots`. `TestKnownAWideJobReservesNothingPastHundredsOfSlots` is expected to fail.
+**Test:** `TestAWideJobIsReservedPastHundredsOfSlots` and `TestAFarBookingIsPromisedBetweenSlotsAndNotAcrossOne`. `TestKnownAWideJobBehindALongQueueReservesNothingPastHundredsOfSlots` is expected to fail.

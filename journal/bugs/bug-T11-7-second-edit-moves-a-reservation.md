@@ -6,6 +6,6 @@
 
 **Fix.** A reservation's own classes are those that are as good as one that it could have had when it was made. If those have too few nodes, less memory, storage or CPUs will do.
 
-**Not covered.** A reservation from formats 1 to 6 takes for its own whatever the site has at the upgrade, so nodes that are added in that same step count. So does a cluster that is restored from a backup which is older than the reservation.
+The parent sends that count of classes, so a cluster has it even after a restore from an older backup. Formats 1 to 6 saved none, but each slot's take has an entry for every class that there was. The cluster counts those, and corrects the parent.
 
-**Test:** `TestAReservationKeepsItsGPUsThroughEditsOfTheSite`.
+**Test:** `TestAReservationKeepsItsGPUsThroughEditsOfTheSite` and `TestAReservationKeepsItsKindOfNodeThroughAnUpgradeOrARestoreWithAnEdit`.

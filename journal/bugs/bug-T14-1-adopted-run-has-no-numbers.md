@@ -6,6 +6,8 @@
 
 **Cause.** An adopted run had no record of its nodes' numbers.
 
-**Fix.** The lead's agent tells the list with which the script began, and each recruit's whom it replaced. A recruit's number is also saved once it has started, which no run did. If several recruits have replaced other recruits since the backup, they take the free numbers in order, which may be wrong.
+**Fix.** The lead's agent tells the list with which the script began. Each replacement's order has its number, and every share that the run had lost by then. A restored cluster takes both from the inventories.
 
-**Test.** `TestAnAdoptedJobsReplacementHasTheNumberOfTheLostNode`.
+The first fix had an order name only the node that it replaced. That chain broke when a replacement was itself lost: nodes were renumbered, or a lost one stayed in the job.
+
+**Test.** `TestAnAdoptedJobsNodesKeepTheirNumbersAfterManyReplacements`, `TestReplacementsKeepTheirNumbersThroughARestore` and `TestARestoredJobKeepsNoNodeWhoseReplacementWasReplaced`.

@@ -6,6 +6,6 @@
 
 **Cause.** Recruits took their numbers in the order of their nodes.
 
-**Fix.** They take them in the order of their starts.
+**Fix.** At first they took them in the order of their starts. Now [each order has its number](bug-T14-1-adopted-run-has-no-numbers.md).
 
-**Test.** Only the tester's script. There is no Go test yet.
+**Test.** `TestAnAdoptedJobsNodesKeepTheirNumbersAfterManyReplacements`.

@@ -6,6 +6,6 @@
 
 **Cause.** A restored job's replacements wait for every agent, or for the restore's fence.
 
-**Fix.** None yet.
+**Fix.** The fence's row lists the machines that have been declared dead since it began, and those count as heard. A declaration from before the backup does not, since that machine may have come back.
 
-**Test.** None yet.
+**Test.** `TestARestoredJobsReplacementWaitsForNoMachineThatIsDeclaredDead`.
