@@ -344,7 +344,10 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 		order.Fence = order.Window.GetCloses() - int64(core.StartDeadline) + r.row.Fence
 	}
 	if recruit.Replaces != nil {
-		order.Replaces, order.Lost = f.lostName(*recruit.Replaces), r.row.Lost
+		order.Replaces, order.Lost = f.lostName(*recruit.Replaces), slices.Clone(r.row.Lost)
+		for _, lost := range r.lost {
+			order.Lost = append(order.Lost, lost.row.Id)
+		}
 		order.Number = int32(1 + slices.Index(r.numbering(), s.row.Nodes[0]))
 	}
 }

@@ -40,6 +40,7 @@ func TestARunOnARemovedNodeKeepsItsAddress(t *testing.T) {
 	cluster.Nodes[0].Removed, cluster.Agents[0].Host = true, "127.0.0.1"
 	w.failOver()
 	w.connectAll()
+	w.pass(time.Second)
 	if host := w.fleet.hostOf(w.fleet.runs[job1].shares[0].agent); host != "192.0.2.1" {
 		t.Errorf("a restart would announce it at %s", host)
 	}
