@@ -15,11 +15,12 @@ import (
 
 // hearOfRestores takes what a child's news says of its own restore, or answers to the parent's.
 func (p *Parent) hearOfRestores(l *link, news *wire.JobNews) {
-	if news.Remnant != nil {
+	switch {
+	case news.Remnant != nil:
 		p.takeRemnant(l, news.Remnant)
-	} else if news.Keys != nil {
+	case news.Keys != nil:
 		p.takeKeys(l, news.Keys)
-	} else if news.Fenced != nil {
+	case news.Fenced != nil:
 		p.setFence(l, false)
 	}
 }
