@@ -23,11 +23,11 @@ func (c *Client) completed(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1
 		if !lacksIndices(d) {
 			continue
 		}
-		other, err := c.Peek(ctx, d.Job)
-		if err != nil {
+		indices, err := c.indicesOf(ctx, d.Job)
+		if err != nil && expiredIn(err).GetState() != tuttiv1.State_STATE_COMPLETED {
 			return nil, err
 		}
-		if d.Indices = other.Spec.GetArray().GetIndices(); d.Indices == "" {
+		if d.Indices = indices; indices == "" {
 			d.Kind = tuttiv1.Dependency_KIND_AFTER_OK
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,16 +58,31 @@ func (c *Client) resolve(ctx context.Context, word string, arrays map[uint64][]u
 		return 0, refusal(connect.CodeInvalidArgument, "%.40q does not name a task, as 17001_4 does", word)
 	}
 	if arrays[id] == nil {
-		array, err := c.Peek(ctx, id)
+		indices, err := c.indicesOf(ctx, id)
 		if err != nil {
 			return 0, err
 		}
-		// A job that is no array has no indices.
-		arrays[id], _ = jobspec.Indices(array.Spec.GetArray().GetIndices())
+		arrays[id], _ = jobspec.Indices(indices) // A job that is no array has none.
 	}
 	place, found := slices.BinarySearch(arrays[id], uint32(index))
 	if !found {
 		return 0, refusal(connect.CodeNotFound, "there is no task %d_%d", id, index)
 	}
 	return jobspec.TaskID(id, place), nil
+}
+
+// indicesOf returns those of an array, even one that has expired.
+func (c *Client) indicesOf(ctx context.Context, id uint64) (string, error) {
+	array, err := c.Peek(ctx, id)
+	if indices := expiredIn(err).GetIndices(); indices != "" {
+		return indices, nil
+	}
+	return array.GetSpec().GetArray().GetIndices(), err
+}
+
+func expiredIn(err error) *tuttiv1.Expired {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Expired
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -136,6 +137,28 @@ func TestDownEndsARestart(t *testing.T) {
 			t.Errorf("%s is running, and the restart gave %v", name, err)
 		}
 	}
+}
+
+func TestACommandAwaitsAProcessThatAnInterruptedOneHadJustSpawned(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	s.terminate("ash-replica-1")
+	slow := filepath.Join(s.work, "slow")
+	script := fmt.Sprintf("#!/bin/sh\ncd %s\necho $$ > begun\nsleep 3\nexec %s \"$@\"\n", s.work, must(os.Executable())(t))
+	check(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, slow, script).Run())
+	ctx, interrupt := context.WithCancel(s.ctx)
+	restarted := make(chan error)
+	go func() {
+		_, err := launch.Up(ctx, launch.Options{Dir: string(s.Folder), Binary: slow, Restart: func(string) {}})
+		restarted <- err
+	}()
+	pid := strings.TrimSpace(s.read("begun"))
+	interrupt()
+	<-restarted
+	sh.run(0, "down")
+	s.eventually("the late process to have been stopped too", func() bool {
+		_, err := os.Stat(filepath.Join("/proc", pid))
+		return err != nil
+	})
 }
 
 // poseAsOlder stands in for a stopped replica, as one of the last format that answers any request.

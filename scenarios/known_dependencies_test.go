@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/apitest"
 	"tutti/internal/lab/sim"
-	"tutti/internal/lab/trace"
 )
 
 // handOver returns a Go client, through which alone the stage may be used from then on. before sees each request on its way.
@@ -31,32 +29,6 @@ func (s *stage) handOver(before func(proto.Message)) *client.Client {
 	}
 	s.t.Cleanup(c.Close)
 	return c
-}
-
-func TestKnownASingletonIsRefusedAfterAThousandNamesakes(t *testing.T) {
-	s := stageWith(t, []string{"basalt", "corvid"}, 4, sim.Options{})
-	sweep := func(after ...*tuttiv1.Dependency) *tuttiv1.JobSpec {
-		return &tuttiv1.JobSpec{Name: "sweep", User: "ann", Limit: 60, Held: true, After: after, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}
-	}
-	for range 1000 {
-		s.submitTo(clusterA, sweep())
-	}
-	_, err := s.handOver(func(proto.Message) {}).Submit(t.Context(), sweep(&tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON}))
-	if err != nil && !strings.Contains(err.Error(), "1001") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "F137", err)
-}
-
-func TestKnownADependencyCannotNameATaskOfAnExpiredArray(t *testing.T) {
-	s := keeping(t, gated(job("array", "ann", 1, on("b", 1)), trace.Gates{Tasks: 2}))
-	s.wantExpired(35, true, "array")
-	task := fmt.Sprint(s.Number("array"), "_1")
-	_, err := s.handOver(func(proto.Message) {}).Resolve(t.Context(), task)
-	if err != nil && !strings.Contains(err.Error(), "has expired") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "F139", err)
 }
 
 func TestKnownAJobStartsThoughItIsNamedInTheCancelThatFreesItsNodes(t *testing.T) {

@@ -4489,7 +4489,9 @@ type Expired struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// State is UNKNOWN if the id may have been lost when its scheduler was restored alone.
-	State         State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	State State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	// Indices are an array's, so that its tasks can still be named. Only an error's detail has them.
+	Indices       string `protobuf:"bytes,3,opt,name=indices,proto3" json:"indices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4536,6 +4538,13 @@ func (x *Expired) GetState() State {
 		return x.State
 	}
 	return State_STATE_UNSPECIFIED
+}
+
+func (x *Expired) GetIndices() string {
+	if x != nil {
+		return x.Indices
+	}
+	return ""
 }
 
 // UsageRequest counts the charges that match every field that is set. A job counts
@@ -7545,10 +7554,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12$\n" +
-	"\rexpired_until\x18\xfe\x03 \x01(\x01R\fexpiredUntil\"@\n" +
+	"\rexpired_until\x18\xfe\x03 \x01(\x01R\fexpiredUntil\"Z\n" +
 	"\aExpired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"\xf6\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x18\n" +
+	"\aindices\x18\x03 \x01(\tR\aindices\"\xf6\x01\n" +
 	"\fUsageRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +

@@ -12,8 +12,13 @@ const excludingSeeds = 1 << 57
 
 // addExclusions leaves each job enough nodes, beside any that may never return.
 func (r *run) addExclusions(d dice) {
+	r.excludeFor(d, false)
+	r.excludeFor(d, true)
+}
+
+func (r *run) excludeFor(d dice, singletons bool) {
 	for _, job := range r.trace.Lines {
-		if !mayExclude(job) {
+		if !mayExclude(job) || (job.Singleton != "") != singletons {
 			continue
 		}
 		piece := &job.Pieces[0]
@@ -39,6 +44,6 @@ func (r *run) addExclusions(d dice) {
 }
 
 func mayExclude(job *trace.Line) bool {
-	return len(job.Pieces) == 1 && !job.Book && !job.Urgent && job.Reservation+job.Home+job.Singleton == "" &&
+	return len(job.Pieces) == 1 && !job.Book && !job.Urgent && job.Reservation+job.Home == "" &&
 		job.Pieces[0].Or == nil && job.Pieces[0].MaxNodes == 0 && job.Pieces[0].OnNodeLoss != trace.Replace
 }

@@ -1,8 +1,7 @@
 package child
 
 import (
-	"time"
-
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/planner"
 )
@@ -10,20 +9,13 @@ import (
 // The plan counts nodes, and knows nothing of those that a job excludes. Once they have cost it a start, the job is padded: it is planned
 // as wider by as many of them as are free, so that any nodes which fit it by count have enough others. None of this is saved.
 
-// paddingLasts is how soon the padding is counted again, since those nodes may be taken, drained or lost.
-const paddingLasts = 10 * time.Second
-
 // trim leaves in a start only nodes that the job wants and may have. If that is not what was planned, a new pass must come before any lower start.
 func (c *Child) trim(j *job, s *planner.Start) (asPlanned bool) {
 	list := j.spec.Pieces[0].Exclude
 	if list == "" {
 		return true
 	}
-	take, lacking := c.fleet.FreeBut(list), j.Asked()
-	for lot := range take {
-		take[lot] = min(take[lot], s.Take[lot], lacking)
-		lacking -= take[lot]
-	}
+	take, lacking := c.fleet.TakeBut(list, s.Take, j.Asked())
 	s.Take = take
 	if lacking == 0 && j.Nodes == j.Asked() {
 		return true
@@ -54,9 +46,23 @@ func (c *Child) pad(j *job) (replaced bool) {
 }
 
 func (c *Child) keepPadding(j *job) {
-	c.after(&timers.Timer{}, paddingLasts, func() {
+	c.after(&timers.Timer{}, planner.PaddingLasts, func() {
 		if !c.pad(j) {
 			c.keepPadding(j)
 		}
 	})
+}
+
+func (c plannerHost) InTheWay(piece *tuttiv1.Piece) int32 { return c.fleet.InTheWay(piece) }
+
+// trimHold is trim for a singleton's hold. It returns nil if too few nodes are left.
+func (b *book) trimHold(h *hold, takes [][]int32) [][]int32 {
+	piece := h.Row.Part.Pieces[0]
+	if takes == nil || piece.Exclude == "" {
+		return takes
+	}
+	if take, lacking := b.fleet.TakeBut(piece.Exclude, takes[0], piece.Nodes); lacking == 0 {
+		return [][]int32{take}
+	}
+	return nil
 }

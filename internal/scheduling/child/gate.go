@@ -70,7 +70,7 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if b.fleet.Lingers(h.id.Job) {
 		return nil
 	}
-	takes := b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now)
+	takes := b.trimHold(h, b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now))
 	if takes != nil {
 		b.planner.NoteOvertaken(b.planner.Part(h.id.Job))
 	}

@@ -143,7 +143,7 @@ func (f *Fleet) swapStalled(stalled []*share) (swapped int) {
 		f.pool.setOpen(s.agent.number, false)
 	}
 	for _, s := range stalled {
-		if swapped < f.slice && f.covers(s.run.ID, f.byLot(s)) {
+		if swapped < f.slice && f.canReplace(s) {
 			f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, false)
 			f.retire(s)
 			f.replace(s)
@@ -163,7 +163,7 @@ func (f *Fleet) swapStalled(stalled []*share) (swapped int) {
 func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	r := s.run
 	closed := s.row.Window != nil && end.Ended >= s.row.Window.Closes
-	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.covers(r.ID, f.byLot(s)) {
+	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.canReplace(s) {
 		return false
 	}
 	f.replace(s)
@@ -171,9 +171,15 @@ func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	return true
 }
 
+func (f *Fleet) canReplace(s *share) bool {
+	defer f.hide(s.run.row.Task.Exclude)()
+	return f.covers(s.run.ID, f.byLot(s))
+}
+
 // replace has the run renamed before the batch ends, and so before the new shares can be armed.
 func (f *Fleet) replace(old *share) {
 	r := old.run
+	defer f.hide(r.row.Task.Exclude)()
 	for _, s := range f.place(r, f.byLot(old), old.agent.number, old.row.Lead) {
 		f.sendArm(s)
 	}

@@ -50,6 +50,16 @@ func (f *Fleet) FreeBut(list string) []int32 {
 	return slices.Clone(f.pool.free)
 }
 
+// TakeBut returns up to wanted of the planned nodes of each lot, free and not in a host list, and how many are lacking.
+func (f *Fleet) TakeBut(list string, planned []int32, wanted int32) (take []int32, lacking int32) {
+	take, lacking = f.FreeBut(list), wanted
+	for lot := range take {
+		take[lot] = min(take[lot], planned[lot], lacking)
+		lacking -= take[lot]
+	}
+	return take, lacking
+}
+
 // InTheWay counts the free nodes that suit a piece, and that it excludes.
 func (f *Fleet) InTheWay(piece *tuttiv1.Piece) (count int32) {
 	classes := f.cluster.Matching(piece)

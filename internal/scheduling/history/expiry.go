@@ -124,3 +124,22 @@ func (h *History) endingIn(block *rows.Endings, id uint64) *tuttiv1.Expired {
 	}
 	return nil
 }
+
+// indicesKey sorts just after the block that has the array's ending.
+func indicesKey(id uint64) core.Key {
+	return core.NumberKey(endingTable, id/core.MaxGroups/blockNumbers, id)
+}
+
+// KeepIndices saves those of an array that expires. Any other job has none.
+func (h *History) KeepIndices(id uint64, indices string) {
+	if indices != "" {
+		h.env.Put(indicesKey(id), &tuttiv1.Array{Indices: indices})
+	}
+}
+
+// Indices returns what KeepIndices saved.
+func (h *History) Indices(id uint64) string {
+	array := &tuttiv1.Array{}
+	h.env.Get(indicesKey(id), array)
+	return array.Indices
+}

@@ -14,6 +14,9 @@ import (
 // MaxAfter is the most dependencies that a job may have.
 const MaxAfter = 1000
 
+// maxNamesakes is the most clusters' jobs that a singleton may wait for, beside those.
+const maxNamesakes = 100_000
+
 // maxChanged is the most that a change may give it, which are not counted against its owner's share of memory, or that each task may have.
 const maxChanged = 16
 
@@ -80,6 +83,7 @@ func ParseID(word string) (uint64, error) {
 
 // FormatAfter is the inverse of ParseAfter, for checked dependencies.
 func FormatAfter(after ...*tuttiv1.Dependency) string {
+	after = asGiven(after)
 	items := make([]string, len(after))
 	for i, d := range after {
 		if items[i] = kindWords[d.Kind]; d.Job != 0 {
@@ -98,6 +102,21 @@ func Meets(state tuttiv1.State, kind tuttiv1.Dependency_Kind) bool {
 // Singleton reports whether a job waits for its owner's earlier ones with its name.
 func Singleton(spec *tuttiv1.JobSpec) bool {
 	return slices.ContainsFunc(spec.GetAfter(), func(d *tuttiv1.Dependency) bool { return d.GetKind() == tuttiv1.Dependency_KIND_SINGLETON })
+}
+
+// OnNamesake reports whether a dependency is a singleton's, on a cluster's job. The client adds those.
+func OnNamesake(d *tuttiv1.Dependency) bool {
+	return d.GetKind() == tuttiv1.Dependency_KIND_SINGLETON && d.Job != 0 && core.GroupOf(d.Job) != core.ParentGroup
+}
+
+// asGiven leaves out the dependencies that the word "singleton" stands for, if the list has that word.
+func asGiven(after []*tuttiv1.Dependency) []*tuttiv1.Dependency {
+	if !slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool {
+		return d.GetKind() == tuttiv1.Dependency_KIND_SINGLETON && d.Job == 0
+	}) {
+		return after
+	}
+	return slices.DeleteFunc(slices.Clone(after), OnNamesake)
 }
 
 // TaskByTask reports whether one of a spec's dependencies is its tasks', and not its own.
@@ -164,8 +183,10 @@ func checkCounterparts(spec *tuttiv1.JobSpec) error {
 }
 
 func checkAfter(after []*tuttiv1.Dependency) error {
-	if len(after) > MaxAfter {
-		return fmt.Errorf("the job has %d dependencies, over the limit of %d; an array counts as one", len(after), MaxAfter)
+	if given := len(asGiven(after)); given > MaxAfter {
+		return fmt.Errorf("the job has %d dependencies, over the limit of %d; an array counts as one", given, MaxAfter)
+	} else if n := len(after) - given; n > maxNamesakes {
+		return fmt.Errorf("the singleton would wait for %d ordinary jobs with its name, over the limit of %d; an array counts as one", n, maxNamesakes)
 	}
 	for _, d := range after {
 		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) || d.Failed {

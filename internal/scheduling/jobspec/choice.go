@@ -52,7 +52,12 @@ func HasChoice(pieces []*tuttiv1.Piece) bool {
 
 // ForParent reports whether a job is the parent's, and not one cluster's.
 func ForParent(spec *tuttiv1.JobSpec) bool {
-	return len(spec.GetPieces()) != 1 || HasChoice(spec.GetPieces()) || spec.GetBook() || spec.GetReservation() != "" || spec.GetUrgent() || spec.GetForParent() || Singleton(spec) || Remote(spec.Pieces[0])
+	return parentPlans(spec) || spec.GetForParent() || Singleton(spec)
+}
+
+// parentPlans reports whether a job asks for more than one cluster can plan by itself.
+func parentPlans(spec *tuttiv1.JobSpec) bool {
+	return len(spec.GetPieces()) != 1 || HasChoice(spec.GetPieces()) || spec.GetBook() || spec.GetReservation() != "" || spec.GetUrgent() || Remote(spec.Pieces[0])
 }
 
 // LimitOf returns the time limit of one of a job's pieces.

@@ -32,7 +32,7 @@ func howItEnded(job *tuttiv1.Expired) string {
 }
 
 func expiredError(job *tuttiv1.Expired, text string) *connect.Error {
-	value, _ := proto.Marshal(job) // Numbers always encode.
+	value, _ := proto.Marshal(job) // Numbers and checked indices always encode.
 	return connect.NewError(connect.CodeOutOfRange, text).WithDetail(&connect.ErrorDetail{Type: string(proto.MessageName(job)), Value: value})
 }
 

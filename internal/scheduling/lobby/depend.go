@@ -109,41 +109,17 @@ func (l *Lobby) counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv
 	return func(index uint32) []*tuttiv1.Dependency { return l.unmet(all(index)) }
 }
 
-// A Registrar is the Host of singletons. They all go to the parent, so that two cannot miss each other.
-type Registrar interface {
-	// Register adds an array to those that Namesake knows of, or takes it off.
-	Register(user, name string, id uint64, live bool)
-	// Namesake returns the highest id below the given one of a user's live jobs and arrays with that name, or zero. It leaves out tasks.
-	Namesake(user, name string, below uint64) uint64
-}
-
-// namesake returns the dependency of a singleton on the last of this scheduler's earlier jobs with its
-// owner and name, if there is one. It looks again when that ends, so a chain costs one dependency a job.
-func (l *Lobby) namesake(id uint64, user, name string) []*tuttiv1.Dependency {
-	last := l.host.(Registrar).Namesake(user, name, id)
-	if last == 0 {
-		return nil
-	}
-	return []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_SINGLETON, Job: last}}
-}
-
-// nextNamesake follows the end of the one that a live job or array waited for.
-func (l *Lobby) nextNamesake(id uint64) []*tuttiv1.Dependency {
-	var next []*tuttiv1.Dependency
-	if a := l.arrays[id]; a != nil {
-		next = l.namesake(id, a.row.User, a.row.GetName())
-	} else if job, _ := l.host.Summary(id); job != nil {
-		next = l.namesake(id, job.User, job.Name)
-	}
-	l.awaitAll(id, next)
-	return next
-}
-
 // firstAfter returns the unmet dependencies of a new job or array, as a whole.
 func (l *Lobby) firstAfter(id uint64, spec *tuttiv1.JobSpec) []*tuttiv1.Dependency {
-	after := l.unmet(slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return d.Job == 0 || jobspec.TaskByTask(spec, d) }))
+	after := l.unmet(slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool {
+		return d.Job == 0 || jobspec.TaskByTask(spec, d) || jobspec.OnNamesake(d)
+	}))
 	if jobspec.Singleton(spec) {
-		after = append(after, l.namesake(id, spec.User, spec.Name)...)
+		block := blockAfter(spec.After, 0)
+		if len(block) < namesakeBlock { // A full one must have an end to bring on the next.
+			block = l.unmet(block)
+		}
+		after = slices.Concat(after, block, l.namesake(id, spec.User, spec.Name))
 	}
 	return after
 }

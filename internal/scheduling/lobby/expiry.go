@@ -45,6 +45,8 @@ type oldJob struct {
 	array       uint64
 	user, key   string
 	nodeSeconds float64
+	// indices are an array's.
+	indices string
 	// charged is the time of its last charge.
 	charged float64
 	// rows are those that it has beside its row in the history.
@@ -66,6 +68,7 @@ func (l *Lobby) Absent(id uint64) error {
 	if err := l.CheckSought(id); err != nil {
 		return err
 	} else if job := l.Gone(id); job != nil {
+		job.Indices = l.History.Indices(id)
 		return jobspec.ExpiredError(job)
 	}
 	return jobspec.NotFound(l.site, l.group, id)
@@ -164,6 +167,7 @@ func (l *Lobby) expire(r *round, old []*oldJob) {
 			l.env.Delete(key)
 		}
 		l.Scripts.Drop(job.Id)
+		l.History.KeepIndices(job.Id, job.indices)
 		jobspec.ExpireKey(l.env, job.user, job.key, job.Expired)
 		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_EXPIRED, Job: job.Id, Key: job.key, NodeSeconds: job.nodeSeconds})
 		gone, until = append(gone, job.Expired), max(until, job.charged)
@@ -220,7 +224,7 @@ func (l *Lobby) oldArrays(archive core.Archive, cutoff core.Time, from uint64) (
 		}
 		spec, keys := &tuttiv1.JobSpec{}, []core.Key{core.NumberKey(specTable, row.Id), core.NumberKey(finishedTable, row.Id)}
 		err = archive.Find(keys[0], func(value []byte) error { return proto.Unmarshal(value, spec) })
-		old = append(old, &oldJob{Expired: &tuttiv1.Expired{Id: row.Id, State: worst(row.Over)}, user: spec.User, key: spec.Key, rows: keys})
+		old = append(old, &oldJob{Expired: &tuttiv1.Expired{Id: row.Id, State: worst(row.Over)}, user: spec.User, key: spec.Key, indices: spec.GetArray().GetIndices(), rows: keys})
 	}
 	return old, next, err
 }

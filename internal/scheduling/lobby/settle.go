@@ -152,6 +152,9 @@ func (l *Lobby) cross(id uint64, after []*tuttiv1.Dependency, canceller string, 
 			rest = append(rest, l.nextNamesake(id)...)
 		}
 	}
+	if i := slices.IndexFunc(after, jobspec.OnNamesake); i >= 0 && !slices.ContainsFunc(rest, jobspec.OnNamesake) {
+		rest = append(rest, l.nextBlock(id, after[i].Job)...)
+	}
 	for _, d := range rest {
 		if w := l.watches[d.Job]; w != nil {
 			w.fewest = min(w.fewest, len(rest))

@@ -64,7 +64,7 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 	e.Cost, e.margins = fairshare.Cost(float64(e.machines), limit), stageIn(pieces)
 }
 
-// Pad has an ordinary job, which has just been described, planned as if it were so many nodes wider.
+// Pad has an entry of one piece, which has just been described, planned as if it were so many nodes wider.
 func (e *Entry) Pad(nodes int32) {
 	e.padding, e.Nodes, e.Needs[0].Nodes = nodes, e.Nodes+nodes, e.Nodes+nodes
 }

@@ -136,6 +136,10 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	pt := &part{spec: spec}
 	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
 	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin-pt.Lead()), limit, time.Duration(spec.Slack)+core.HoldLength(limit))
+	if padding := p.paddingFor(pt); padding > 0 {
+		pt.Pad(padding)
+		p.keepPadding(pt)
+	}
 	pt.AllowGrace(time.Duration(spec.Grace))
 	p.Own(&pt.Entry, spec.Account, spec.User)
 	pt.asHeld = p.needsAsHeld(pt)
@@ -192,7 +196,7 @@ func (pt *part) mayMatter(now int64) bool {
 // partFor returns a workflow's part, and queues it if it is new.
 func (p *Planner) partFor(spec *wire.Part) *part {
 	pt := p.parts.byJob[spec.Job]
-	if pt != nil && pt.hold == nil && !pt.describes(spec) {
+	if pt != nil && pt.hold == nil && (!pt.describes(spec) || pt.padding != p.paddingFor(pt)) {
 		p.removePart(pt)
 		pt = nil
 	}

@@ -9,6 +9,7 @@ package planner
 import (
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
@@ -38,6 +39,8 @@ type Host interface {
 	Running() []Span
 	// Draining lists the drained nodes that have runs, in a fixed order.
 	Draining() []DrainingNode
+	// InTheWay counts the free nodes that suit a piece, and that it excludes.
+	InTheWay(*tuttiv1.Piece) int32
 	// SaveAbsences keeps a row for the next leader.
 	SaveAbsences(*rows.ChildAbsences)
 	// SaveBooking keeps a booked part for the next leader, until DeleteBooking.

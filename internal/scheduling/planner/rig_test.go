@@ -94,6 +94,7 @@ func (r *rig) DeleteBooking(uint64)                       {}
 func (r *rig) SavePart(*rows.ChildPart)                   {}
 func (r *rig) SaveUnsaved(int64, *int64)                  {}
 func (r *rig) DeletePart(uint64)                          {}
+func (r *rig) InTheWay(*tuttiv1.Piece) int32              { return 0 }
 func (r *rig) Draining() []DrainingNode                   { return nil }
 func (r *rig) Running() []Span                            { return r.runs }
 

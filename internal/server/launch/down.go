@@ -87,7 +87,7 @@ func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authorit
 		return nil
 	}
 	for _, p := range processes {
-		if pid, err := p.Holder(); pid != 0 || err != nil {
+		if pid, err := p.SettledHolder(); pid != 0 || err != nil {
 			return cmp.Or(err, fmt.Errorf("%s is running: stop all of the site first, with `tutti down`", p.Name()))
 		}
 	}
@@ -97,7 +97,7 @@ func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authorit
 
 // stopHolder stops the process that has locked p, and reports whether one had.
 func stopHolder(p folder.Process) (bool, error) {
-	pid, err := p.Holder()
+	pid, err := p.SettledHolder()
 	if pid == 0 {
 		return false, err
 	}

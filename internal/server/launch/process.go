@@ -119,6 +119,11 @@ func (p *process) spawn() (*life, error) {
 		return nil, err
 	}
 	defer log.Close()
+	if !p.site.options.Attached {
+		if err := folder.MarkSpawned(log); err != nil {
+			return nil, err
+		}
+	}
 	l := &life{cmd: p.command(), ended: make(chan struct{})}
 	l.cmd.Stderr = log
 	if p.site.options.Test {

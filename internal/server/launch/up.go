@@ -205,7 +205,7 @@ func (s *Site) findStopped() error {
 // claimIfStopped makes a process one to start, if it is not running or its credential is revoked.
 func (s *Site) claimIfStopped(addr core.Addr) error {
 	p := newProcess(s, addr)
-	pid, err := p.folder.Holder()
+	pid, err := p.folder.SettledHolder()
 	if err == nil && (pid == 0 || p.folder.Revoked(s.Authority)) {
 		s.processes[addr], p.inherited = p, watchdog.Recorded(p.folder.Data())
 	}

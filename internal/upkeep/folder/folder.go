@@ -97,7 +97,7 @@ func (p Process) Log() string { return filepath.Join(string(p), "log") }
 
 // OpenLog opens the log for appending.
 func (p Process) OpenLog() (*os.File, error) {
-	return os.OpenFile(p.Log(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	return os.OpenFile(p.Log(), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 }
 
 // Arriving returns the path of a file that is there while an agent awaits nodes from another cluster.
