@@ -46,6 +46,9 @@ func (c *Client) UsageOfName(ctx context.Context, request *tuttiv1.UsageRequest,
 func (c *Client) bill(ctx context.Context, request *tuttiv1.UsageRequest,
 	ask func(context.Context, *scheduler) ([]*tuttiv1.UsageLine, error),
 ) ([]*tuttiv1.UsageLine, error) {
+	if slices.Contains(request.Clusters, "parent") {
+		return nil, refusal(connect.CodeInvalidArgument, "the parent has no nodes, so nothing is used there: name the clusters")
+	}
 	var names []string
 	if len(request.Clusters) > 0 {
 		// A partner's cluster has only the parent's jobs.

@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheTasksOfAnExpiredArrayCanStillBeNamed(t *testing.T) {
-	s := keeping(t, gated(job("array", "ann", 1, on("b", 1)), trace.Gates{Tasks: 2}))
+	s := keepingOn(t, []string{"basalt", "corvid"}, gated(job("array", "ann", 1, on("corvid", 1)), trace.Gates{Tasks: 2}))
 	s.wantExpired(35, true, "array")
 	array := s.Number("array")
 	c := s.handOver(func(proto.Message) {})

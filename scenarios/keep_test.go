@@ -17,9 +17,13 @@ import (
 
 // keeping returns a stage that keeps jobs for 20 s. It has no cluster c.
 func keeping(t *testing.T, backlog ...*trace.Line) *stage {
+	return keepingOn(t, []string{"a", "b"}, backlog...)
+}
+
+func keepingOn(t *testing.T, clusters []string, backlog ...*trace.Line) *stage {
 	t.Parallel()
 	text := "name = 'stage'\n[policy]\nkeep = '20s'\nnode_timeout = '10s'\n"
-	for _, name := range []string{"a", "b"} {
+	for _, name := range clusters {
 		text += "[[cluster]]\nname = '" + name + "'\nnodes_per_agent = 1\n[[cluster.nodes]]\nnames = '" + name + "[1-3]'\ncpus = 1\nmemory = '1G'\n"
 	}
 	config, err := site.Parse("stage.toml", []byte(text))

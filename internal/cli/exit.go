@@ -40,10 +40,10 @@ type exitError struct {
 
 func (e exitError) Unwrap() error { return e.error }
 
-// badInput marks an error as the fault of the arguments or of a file. Nil stays nil.
+// badInput marks an error as the fault of the arguments or of a file. Nil stays nil, and a silent scheduler is not their fault.
 func badInput(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, client.ErrUnavailable) {
+		return err
 	}
 	return exitError{err, exitBadInput}
 }

@@ -31,10 +31,13 @@ func (c *command) addDetails(ctx context.Context, rows []*row, needs trait) erro
 	ids := make([]uint64, len(lacking))
 	for i, r := range lacking {
 		ids[i] = r.number()
+		if needs&needsAfter != 0 && r.ArrayId != 0 && r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY {
+			ids = append(ids, r.ArrayId) //nolint:makezero // after the rows' own
+		}
 	}
 	details, err := c.detailsOf(ctx, ids)
 	for _, r := range lacking {
-		r.details = details[r.number()]
+		r.details, r.arrayAfter = details[r.number()], details[r.ArrayId].GetAfter()
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type row struct {
 	// has and details are set only if a field needs them.
 	has     resources
 	details *tuttiv1.Details
+	// arrayAfter has the dependencies of a task's array.
+	arrayAfter []*tuttiv1.Dependency
 	// oneRun is set if the row stands for one of a job's several runs, and superseded if that is not the last.
 	oneRun, superseded bool
 	// used is that run's part of the node-seconds, if it is known.
@@ -285,5 +287,5 @@ func (r *row) dependencies() string {
 	if r.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
 		return null
 	}
-	return cmp.Or(jobspec.FormatAfter(r.details.GetAfter()...), null)
+	return cmp.Or(jobspec.FormatAfter(r.details.GetAfter()...), jobspec.FormatAfter(r.arrayAfter...), null)
 }

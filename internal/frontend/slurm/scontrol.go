@@ -97,7 +97,7 @@ func updateError(id uint64, err error) error {
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {
-	rows, err := c.queue(ctx, s, needsJob|needsCPUs|needsEstimate|showsState|showsReason, true)
+	rows, err := c.queue(ctx, s, needsJob|needsAfter|needsCPUs|needsEstimate|showsState|showsReason, true)
 	switch {
 	case err != nil:
 		return err

@@ -78,6 +78,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c}, records)
 	c.lobby.TellAgents = c.fleet.TellProgress
+	c.lobby.MayLast = c.mayLast
 	c.lobby.MayLinger = c.mayLinger
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
 	c.planner.EvictWith(evictor{c})

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -132,4 +133,14 @@ func (c host) Resume() {
 	if c.lobby.HasFence() {
 		c.followMachinesSoon()
 	}
+}
+
+// mayLast is the lobby's MayLast.
+func (c *Child) mayLast(id uint64, limit float64) error {
+	j := c.jobs.get(id)
+	if j == nil || j.spec.Deadline == 0 {
+		return nil
+	}
+	spec := jobspec.WithLimit(j.spec, limit)
+	return cmp.Or(jobspec.Overlong(spec, c.env.Now()), jobspec.NoSlack(spec))
 }

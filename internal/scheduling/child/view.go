@@ -62,6 +62,7 @@ func viewOfRow(row *rows.ChildJob) view {
 // viewOf describes a row. With its job, the view can give an estimate.
 func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
+	v.ticket = c.lobby.Shown(v.ticket)
 	switch {
 	case row.State != tuttiv1.State_STATE_PENDING:
 	case row.Fence != 0:

@@ -65,6 +65,16 @@ func LimitOf(spec *tuttiv1.JobSpec, piece *tuttiv1.Piece) float64 {
 	return cmp.Or(piece.Limit, spec.Limit)
 }
 
+// WithLimit returns a copy of a spec in which every piece and alternative has one limit.
+func WithLimit(spec *tuttiv1.JobSpec, limit float64) *tuttiv1.JobSpec {
+	spec = proto.CloneOf(spec)
+	spec.Limit = limit
+	for option := range EveryOption(spec.Pieces) {
+		option.Limit = 0
+	}
+	return spec
+}
+
 // Combinations lists those of some checked pieces, in order of preference: the first piece's
 // counts most. Their pieces have no scripts and no alternatives, and are shared.
 func Combinations(pieces []*tuttiv1.Piece) [][]*tuttiv1.Piece {

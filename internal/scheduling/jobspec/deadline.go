@@ -65,6 +65,22 @@ func Hopeless(spec *tuttiv1.JobSpec, now core.Time) error {
 		units.FormatDuration(limit), units.FormatDuration((late + time.Second - 1).Truncate(time.Second)))
 }
 
+// NoSlack refuses an ordinary job that would have to start at the very moment of its begin time. Only a promised start is so exact.
+func NoSlack(spec *tuttiv1.JobSpec) error {
+	if spec.Begin == 0 || LastStart(spec) > core.TimeOf(spec.Begin).Add(time.Millisecond) {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition, "a limit of %s leaves it no time to start between its begin time and its deadline", units.FormatDuration(ShortestLimit(spec)))
+}
+
+// Overlong refuses the spec of a job with a new limit, if that would fail it for its deadline.
+func Overlong(spec *tuttiv1.JobSpec, now core.Time) error {
+	if now <= LastStart(spec) {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition, "a limit of %s would take it past its deadline", units.FormatDuration(ShortestLimit(spec)))
+}
+
 // StageInLead returns the least that a checked workflow's first promise allows for its stage-ins.
 func StageInLead(spec *tuttiv1.JobSpec) time.Duration {
 	var lead float64

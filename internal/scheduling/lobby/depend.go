@@ -96,12 +96,19 @@ func (l *Lobby) retick(id uint64, job Job) {
 }
 
 func (l *Lobby) setArrayAfter(a *array, unmet []*tuttiv1.Dependency) {
+	if i := slices.IndexFunc(unmet, (*tuttiv1.Dependency).GetFailed); i > 0 {
+		unmet[0], unmet[i] = unmet[i], unmet[0]
+	}
+	wasStuck := a.stuck()
 	a.row.After = unmet
 	l.save(a)
-	if len(unmet) == 0 {
+	if len(unmet) == 0 || a.stuck() != wasStuck {
 		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
 	}
 }
+
+// stuck reports whether one of its dependencies can never be met. That one is the first.
+func (a *array) stuck() bool { return len(a.row.After) > 0 && a.row.After[0].Failed }
 
 // counterparts is [jobspec.Counterparts], without those that have been met.
 func (l *Lobby) counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv1.Dependency {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
@@ -30,7 +29,7 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 		if err := cmp.Or(l.inRange(limit), jobspec.OverCap(l.site, &tuttiv1.JobSpec{User: job.User, Account: job.Account, Limit: limit})); live && err != nil {
 			return err
 		}
-		if l.MayLast != nil && !job.Placed {
+		if !job.Placed {
 			if err := l.MayLast(id, limit); err != nil {
 				return err
 			}
@@ -61,11 +60,7 @@ func (l *Lobby) inRange(limit float64) error {
 // setArrayLimit changes the limit that an array itself shows, if one is given.
 func (l *Lobby) setArrayLimit(a *array, limit *float64) {
 	if limit != nil {
-		a.spec = proto.CloneOf(l.specOf(a))
-		a.spec.Limit = *limit
-		for option := range jobspec.EveryOption(a.spec.Pieces) {
-			option.Limit = 0
-		}
+		a.spec = jobspec.WithLimit(l.specOf(a), *limit)
 		l.saveSpec(a)
 	}
 }

@@ -132,7 +132,7 @@ type Job struct {
 
 // A Lobby belongs to one scheduler.
 type Lobby struct {
-	// MayLast returns what keeps a live job from having some limit, or nil. Only the parent has it.
+	// MayLast returns what keeps a live job from having some limit, or nil.
 	MayLast func(id uint64, limit float64) error
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error

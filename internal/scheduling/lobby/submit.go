@@ -99,6 +99,8 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 		jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User)), l.overweight(spec), l.backlog(spec))
 	if err == nil && l.group == core.ParentGroup {
 		err = jobspec.NoTimeToStageIn(spec, l.env.Now())
+	} else if err == nil {
+		err = jobspec.NoSlack(spec)
 	}
 	if err == nil && l.MayUseKey != nil {
 		err = l.MayUseKey(spec)

@@ -24,6 +24,18 @@ const heldInSeat = tuttiv1.Cause_CAUSE_HELD
 // seated reports whether a task counts against its array's throttle.
 func seated(t *rows.Ticket) bool { return t.Outside == 0 || t.Outside == heldInSeat }
 
+// Shown returns the ticket by which to explain a job. A task's gains any dependency of its array's that can never be met.
+func (l *Lobby) Shown(t *rows.Ticket) *rows.Ticket {
+	if t.GetOutside() != tuttiv1.Cause_CAUSE_DEPENDENCY {
+		return t
+	}
+	if a := l.arrays[t.Array]; a != nil && a.stuck() {
+		t = revised(t)
+		t.After = a.row.After[:1]
+	}
+	return t
+}
+
 // Explain adds to a job's summary what its ticket, which may be nil, says.
 func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 	s.ArrayId, s.ArrayIndex = t.GetArray(), t.GetIndex()

@@ -91,7 +91,16 @@ func (p served) MayRun(job uint64, piece int32, cluster string) bool {
 
 // mayLast is the lobby's MayLast. A workflow that has a choice is left to find what is still open to it.
 func (p *Parent) mayLast(id uint64, limit float64) (err error) {
-	if w := p.live[id]; w != nil && (w.menu == nil || len(w.menu.combinations) == 1) {
+	w := p.live[id]
+	if w == nil {
+		return nil
+	}
+	if w.isTenant() {
+		_, err = p.tenancyOf(jobspec.WithLimit(w.asked, limit))
+	} else if w.asked.Deadline != 0 {
+		err = jobspec.Overlong(jobspec.WithLimit(w.asked, limit), p.env.Now())
+	}
+	if w.menu == nil || len(w.menu.combinations) == 1 {
 		for _, pt := range w.parts {
 			if pt.link.remote() {
 				err = cmp.Or(err, p.partners.CheckLimit(pt.link.cluster.Group, pt.wire, limit))

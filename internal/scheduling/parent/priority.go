@@ -61,10 +61,7 @@ func (w *workflow) applyChanges() {
 			}
 		}
 	} else if w.row.Limit != 0 {
-		w.asked.Limit = w.row.Limit
-		for option := range jobspec.EveryOption(w.asked.Pieces) {
-			option.Limit = 0
-		}
+		w.asked = jobspec.WithLimit(w.asked, w.row.Limit)
 	}
 	w.applyChoice()
 	for _, pt := range w.ways() {
