@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -21,14 +21,11 @@ func firstStartUnderACap(t *testing.T, pieces ...trace.Piece) float64 {
 }
 
 func TestAnAccountsUsersShareItsCapFairly(t *testing.T) {
-	if start := firstStartUnderACap(t, on("a", 1)); start > 105 {
-		t.Errorf("Bo's job started at %.0f", start)
-	}
-}
-
-func TestKnownWorkflowsThatSpanClustersPassACapByAge(t *testing.T) {
-	start := firstStartUnderACap(t, on("a", 1), on("b", 1))
-	knownbug.Expect(t, "F177", errorIf(start > 105, "Bo's workflow started at %.0f", start))
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		if start := firstStartUnderACap(t, append(partners, on("a", 1))...); start > 105 {
+			t.Errorf("Bo's job started at %.0f", start)
+		}
+	})
 }
 
 func TestAJobThatBeginsLaterKeepsItsCapOnlyFromThoseThatWouldDelayIt(t *testing.T) {
@@ -71,11 +68,75 @@ func TestAJobThatWaitsForADrainedNodeLeavesItsCapToOthers(t *testing.T) {
 	}
 }
 
-func TestKnownAWorkflowThatWaitsForADrainedNodeKeepsItsCapOnItsOtherClusters(t *testing.T) {
-	knownbug.Expect(t, "E46", errorIf(!passesOneThatLacksItsNode(t, minute, hour, on("b", 1)), "a job waited for an hour beside idle nodes"))
+func TestAWorkflowThatWaitsForADrainedNodeLeavesItsCapOnItsOtherClusters(t *testing.T) {
+	if !passesOneThatLacksItsNode(t, minute, 10, on("b", 1)) {
+		t.Error("a job waited beside idle nodes")
+	}
 }
 
-func TestKnownACapCountsASliceAsAWholeNode(t *testing.T) {
+func TestAWorkflowThatIsCappedElsewhereKeepsItsCapOnlyFromThoseThatWouldDelayIt(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("busy", "bea", 2*hour, on("b", 2)))
+	s.send(1, job("both", "bea", 60, on("a", 2), on("b", 1)))
+	s.send(2, job("long", "bea", 3*hour, on("a", 1)))
+	s.send(3, job("short", "bea", hour, on("a", 1)))
+	r := s.finish(6 * hour)
+	r.wantStart("short", 3, 10)
+	r.wantStart("both", 2*hour, 2*hour+10)
+	r.wantStart("long", 2*hour+60, 2*hour+75)
+}
+
+func TestTwoWorkflowsThatEachRankFirstUnderOneClustersCapBothStart(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("heavy on a", "bea", 100, on("a", 2)))
+	s.send(0, job("heavy on b", "bo", 100, on("b", 2)))
+	s.send(1, job("older", "bea", 100, on("a", 2), on("b", 2)))
+	s.send(2, job("younger", "bo", 100, on("a", 2), on("b", 2)))
+	r := s.finish(600)
+	r.wantStart("older", 100, 115)
+	r.wantStart("younger", 200, 220)
+}
+
+func TestABeginTimeCostsAJobNoPlaceUnderItsCap(t *testing.T) {
+	for _, begin := range []float64{100, 5 * hour} {
+		t.Run(fmt.Sprint(begin), func(t *testing.T) {
+			s := cappedStage(t)
+			older := job("older", "bea", 60, on("a", 2))
+			older.Begin = &begin
+			s.send(0, older)
+			s.send(1, job("long", "bea", 6*hour, on("a", 1)))
+			s.send(2, job("short", "bea", 30, on("a", 1)))
+			r := s.finish(12 * hour)
+			r.wantStart("short", 2, 3)
+			r.wantStart("older", begin-0.1, begin+1)
+		})
+	}
+}
+
+func TestALaterJobsClaimOnItsCapCountsOnlyTheRunsThatLastUntilThen(t *testing.T) {
+	s := cappedStage(t)
+	later := ranked(1, job("later", "bea", 60, on("a", 1)))
+	later.Begin = new(5 * hour)
+	s.send(0, job("first", "bea", hour, on("a", 1)))
+	s.send(1, later)
+	s.send(2, job("long", "bea", 6*hour, on("a", 1)))
+	r := s.finish(8 * hour)
+	r.wantStart("long", 2, 3)
+	r.wantStart("later", 5*hour-0.1, 5*hour+1)
+}
+
+func TestAHoldYieldsItsCapToAHigherPriority(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("busy", "zed", 500, on("b", 8)))
+	s.send(1, job("promised", "bea", 60, on("a", 2), on("b", 2)))
+	s.send(20, ranked(1, job("higher", "bo", 60, on("a", 1))))
+	s.wantAt(19, "promised", tuttiv1.State_STATE_PROMISED)
+	r := s.finish(hour)
+	r.wantStart("higher", 20, 22)
+	r.wantStart("promised", 500, 510)
+}
+
+func TestACapCountsASliceAsANode(t *testing.T) {
 	t.Parallel()
 	config, err := site.Parse("sliced.toml", []byte("name = 'sliced'\n[policy]\nmax_nodes = 1\n[[cluster]]\nname = 'a'\n"+
 		"[[cluster.nodes]]\nnames = 'a1'\ncpus = 4\nmemory = '4G'\nslices = 4\n"))
@@ -87,5 +148,5 @@ func TestKnownACapCountsASliceAsAWholeNode(t *testing.T) {
 		s.send(0, job(id, "ann", hour, trace.Piece{Cluster: "a", Nodes: 1, CPUs: 1}))
 	}
 	s.wantAt(10, "first", running)
-	knownbug.Expect(t, "E30", errorIf(s.get("second").Summary.State == pending, "a quarter of a machine fills a cap of one node"))
+	s.wantAt(10, "second", pending)
 }

@@ -1354,7 +1354,9 @@ type Openings struct {
 	// Unreached says that only the tier is news.
 	Unreached bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// Distant says that no start on this cluster depends on where the part is reserved. The openings may be out of date while that lasts.
-	Distant       bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
+	Distant bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
+	// BarredUntil is when its owner's runs leave the part room under a cap, or its nodes may be back. It is zero if that is soon, or there is no cap.
+	BarredUntil   int64 `protobuf:"varint,8,opt,name=barred_until,json=barredUntil,proto3" json:"barred_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1438,13 @@ func (x *Openings) GetDistant() bool {
 		return x.Distant
 	}
 	return false
+}
+
+func (x *Openings) GetBarredUntil() int64 {
+	if x != nil {
+		return x.BarredUntil
+	}
+	return 0
 }
 
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
@@ -1524,7 +1533,9 @@ type Aim struct {
 	// Reach asks that the part have its turn once Start is within this time, though that is past the site's horizon.
 	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Distant says that all the parts' openings are.
-	Distant       bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
+	Distant bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
+	// BarredUntil is the latest of the other parts', if that is well after this one's. Others may use its cap until then.
+	BarredUntil   int64 `protobuf:"varint,8,opt,name=barred_until,json=barredUntil,proto3" json:"barred_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1610,13 @@ func (x *Aim) GetDistant() bool {
 		return x.Distant
 	}
 	return false
+}
+
+func (x *Aim) GetBarredUntil() int64 {
+	if x != nil {
+		return x.BarredUntil
+	}
+	return 0
 }
 
 // Withdraw takes a part that has no hold out of the queue.
@@ -5102,7 +5120,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\x12\x14\n" +
 	"\x05front\x18\x02 \x03(\x04R\x05front\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"\xc5\x01\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\xe8\x01\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x1f\n" +
@@ -5111,12 +5129,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04held\x18n \x01(\bR\x04held\x12\x12\n" +
 	"\x04tier\x18\x05 \x01(\x03R\x04tier\x12\x1c\n" +
 	"\tunreached\x18\x06 \x01(\bR\tunreached\x12\x18\n" +
-	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"s\n" +
+	"\adistant\x18\a \x01(\bR\adistant\x12!\n" +
+	"\fbarred_until\x18\b \x01(\x03R\vbarredUntilJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"s\n" +
 	"\x04Aims\x12%\n" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x12\n" +
-	"\x04read\x18\x04 \x01(\x04R\x04read\"\x98\x01\n" +
+	"\x04read\x18\x04 \x01(\x04R\x04read\"\xbb\x01\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -5124,7 +5143,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
-	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04\"2\n" +
+	"\adistant\x18\a \x01(\bR\adistant\x12!\n" +
+	"\fbarred_until\x18\b \x01(\x03R\vbarredUntilJ\x04\b\x03\x10\x04\"2\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\"N\n" +

@@ -18,7 +18,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job final`,
 	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
-	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant`,
+	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant barred_until:time`,
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
@@ -60,7 +60,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Nudge":     `job:job revision hope_lost keeps`,
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
-	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant`,
+	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant barred_until:time`,
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory

@@ -22,8 +22,8 @@ type openings struct {
 	overhead time.Duration
 	edges    []int64
 	// From expires on, the edges say nothing. It is zero if they are not known.
-	expires    core.Time
-	slipsUntil int64
+	expires                 core.Time
+	slipsUntil, barredUntil int64
 	// tier is zero until a survey has told of it.
 	tier    int64
 	distant bool
@@ -31,11 +31,11 @@ type openings struct {
 
 // An aim is what a child is told of a waiting workflow.
 type aim struct {
-	start      core.Time
-	tier       int64
-	slipsUntil int64
-	reach      time.Duration
-	distant    bool
+	start                   core.Time
+	tier                    int64
+	slipsUntil, barredUntil int64
+	reach                   time.Duration
+	distant                 bool
 }
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
@@ -44,7 +44,7 @@ const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier || a.distant != told.distant
+	return moved || a.slipsUntil != told.slipsUntil || a.barredUntil != told.barredUntil || a.reach != told.reach || a.tier != told.tier || a.distant != told.distant
 }
 
 // surveyed takes a child's openings.
@@ -64,7 +64,7 @@ func (n *negotiator) surveyed(l *link, parts []*wire.Openings) {
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
 			n.order.stale = n.order.stale || !pt.ranked()
 			if !o.Unreached {
-				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil, distant: o.Distant, overhead: pt.openings.overhead}
+				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil, barredUntil: o.BarredUntil, distant: o.Distant, overhead: pt.openings.overhead}
 			}
 			pt.openings.tier, told = o.Tier, append(told, w)
 		}
@@ -113,7 +113,9 @@ func (n *negotiator) aim(w *workflow) {
 	}
 	a := aim{start: start, tier: n.tierOf(w), distant: start != core.Never}
 	reach, longest := n.reachOf(w), time.Duration(0)
+	var barred int64
 	for _, pt := range w.parts {
+		barred = max(barred, pt.openings.barredUntil)
 		a.slipsUntil, a.distant = max(a.slipsUntil, pt.openings.slipsUntil), a.distant && pt.openings.distant
 		longest = max(longest, pt.openings.overhead)
 	}
@@ -122,11 +124,14 @@ func (n *negotiator) aim(w *workflow) {
 	}
 	for _, pt := range w.parts {
 		a.reach = max(reach, n.reachPast(w, longest-pt.openings.overhead))
+		if a.barredUntil = 0; barred-int64(time.Minute) > pt.openings.barredUntil {
+			a.barredUntil = barred
+		}
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, n.env.Now()) {
 			aims := &pt.link.aims
 			pt.aim, aims.pressing = a, aims.pressing || !a.distant || a.tier != pt.aim.tier
 			aims.unsent = append(aims.unsent, &wire.Aim{
-				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach), Distant: a.distant,
+				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach), Distant: a.distant, BarredUntil: a.barredUntil,
 			})
 		}
 	}

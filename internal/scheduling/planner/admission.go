@@ -41,27 +41,11 @@ func (p *Planner) admitInTime() bool {
 	return true
 }
 
-func (q *Queue) isMisplaced(e *Entry) bool {
-	return e.seat != nil && !e.seat.held && e.seat.late != (q.lateUntil(e) != 0)
-}
-
-// lateUntil is zero unless an entry is late. One that lacks only absent nodes is so until they are gone.
-func (q *Queue) lateUntil(e *Entry) int64 {
-	switch p := q.planner; {
-	case !enough(e.Needs, q.expected):
-		return plan.Never
-	case !enough(e.Needs, q.up):
-		return max(p.absences.until, e.NotBefore, 1)
-	case q.isFar(e) && e.withinReachAt() > p.env.Now():
-		return e.NotBefore
-	}
-	return 0
-}
-
 // reviewQuota lets the front of its lines pass, as far as that fits.
 func (p *Planner) reviewQuota(q *quota) {
 	var started []*Entry
-	turns, room, unseen := newTurns(q.lines), p.roomUnder(q), q.passed
+	var inVainAt int64
+	turns, room, unseen := newTurns(q.lines, q.byAge), p.roomUnder(q), q.passed
 	for s := turns.next(); s != nil && (room.mayAdmit() || unseen > 0); s = turns.next() {
 		stage := slices.Index(s.quotas, q)
 		if s.stage > stage {
@@ -69,6 +53,10 @@ func (p *Planner) reviewQuota(q *quota) {
 		}
 		if s.Queued() {
 			p.setPassed(s, stage, room.admits(s))
+			if at := s.inVainAt(room.now); at != 0 && s.stage > stage && !q.byAge {
+				inVainAt = earlierOf(inVainAt, at)
+				room.changeAt = earlierOf(room.changeAt, at)
+			}
 		} else {
 			started = append(started, s.Entry)
 		}
@@ -77,7 +65,13 @@ func (p *Planner) reviewQuota(q *quota) {
 		p.quotas.unseat(e)
 	}
 	if p.timers.Stop(&q.timer); room.changeAt != 0 {
-		p.timers.Set(&q.timer, core.Time(room.changeAt), func() { p.quotas.count(0, q) })
+		p.timers.Set(&q.timer, core.Time(room.changeAt), func() {
+			q.byAge = q.byAge || inVainAt == room.changeAt
+			p.quotas.count(0, q)
+		})
+	}
+	if q.outranksAHold() {
+		p.timers.Set(&q.yielding, core.Time(room.now), func() { p.yieldCap(q) })
 	}
 }
 
@@ -98,7 +92,7 @@ func (p *Planner) setPassed(s *seat, stage int, passes bool) {
 }
 
 func (p *Planner) roomUnder(q *quota) *capRoom {
-	r := &capRoom{now: int64(p.env.Now()), remnants: p.parts.remnants}
+	r := &capRoom{now: int64(p.env.Now()), remnants: p.parts.remnants, afterRuns: q.afterRuns}
 	if r.left, r.open = q.Nodes-q.busy, true; q.later == nil {
 		r.ahead, r.left = q.afterRuns.Clone(), q.Nodes+mostLate // That only bounds their number.
 		return r

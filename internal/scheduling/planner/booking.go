@@ -32,17 +32,13 @@ func (p *Planner) dropBooking(pt *part) {
 	p.host.DeleteBooking(pt.ID)
 }
 
-// MayProlong is like MayStay, and also stops short of any booking that has no hold just now. A tenant may have its own reservation's idle room.
+// MayProlong is like MayStay, and also leaves room for any booking that has no hold just now. A tenant may have its own reservation's idle room.
 func (p *Planner) MayProlong(job uint64, take []int32, from, latest int64) int64 {
 	p.layReservations()
 	if all, i := p.reservations.list, p.reservations.housing(job); i < len(all) {
 		defer lift(p.base, idleOf(all[i:i+1]))()
 	}
-	for _, pt := range p.parts.bookings {
-		if pt.hold == nil && from < pt.NotBefore+pt.Length {
-			latest = min(latest, max(from, pt.NotBefore))
-		}
-	}
+	defer swap(p.base, p.layBookings(p.base, int64(p.env.Now())), nil)
 	return p.MayStay(take, from, latest)
 }
 

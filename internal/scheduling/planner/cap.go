@@ -13,9 +13,9 @@ import (
 // A cap on an owner's nodes admits entries to the plan, like a throttle. The invariants:
 //  1. The owner's runs, holds and admitted entries fit the cap together, so no plan need heed it.
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
-//  3. Workflows that span clusters are admitted in an order that all share, at every site, so no two wait for each other.
-//     Beside that, owners take turns by fair-share.
-//  4. An entry that cannot start yet, for its begin time or for nodes that are out, is late. It can have no node or hold.
+//  3. Owners take turns by fair-share. That differs by cluster, so once a workflow that spans clusters has passed in vain,
+//     those go in an order that all share, at every site, until one is promised. So no two wait for each other.
+//  4. An entry that cannot start yet, for its begin time, for nodes that are out or for its cap elsewhere, is late. It can have no node or hold.
 //     It is planned if the runs leave it room then, and keeps the cap only from lower entries that would not.
 //
 // Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
@@ -30,17 +30,21 @@ type quota struct {
 	passed int
 	stale  bool
 	timer  timers.Timer
+	// byAge is set while the workflows that span clusters go in the order that all share.
+	byAge bool
+	// held has the seats that have holds.
+	held     []*seat
+	yielding timers.Timer
 	// later is the same cap for the entries that are late, and has present in its place. Both have the room that the runs leave.
 	later, present *quota
 	afterRuns      *plan.Timeline
 }
 
-// A line has one owner's seats in order or, with no owner, those of all workflows that span clusters.
+// A line has one owner's seats in order: either those of workflows that span clusters, or the rest.
 type line struct {
 	owner *Member
+	spans bool
 	seats []*seat
-	// owners counts the seats of each.
-	owners map[*Member]int
 }
 
 // A seat is an entry under some quotas. It is in the line of each that it has passed, and of the next.
@@ -55,6 +59,8 @@ type seat struct {
 	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
 	held bool
 	over *quota
+	// inVainFrom is zero unless it has passed, and its workflow has had no joint start since then.
+	inVainFrom int64
 }
 
 type quotas struct {
@@ -121,6 +127,10 @@ func (s *seat) takes() int {
 	return s.nodes
 }
 
+func (s *seat) spans() bool {
+	return s.part != nil && int(s.part.spec.AllPieces) != len(s.part.spec.Pieces)
+}
+
 func (s *seat) compare(other *seat) int {
 	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.tieBreak, other.tieBreak), cmp.Compare(s.ID, other.ID))
 }
@@ -144,7 +154,7 @@ func (p *Planner) WouldBeCapped(e *Entry) string {
 	now := int64(p.env.Now())
 	for _, q := range p.quotas.of(e.Owner) {
 		own := &seat{Entry: e, nodes: int(e.Nodes), priority: e.Priority, since: now + 1}
-		turns, room := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}})), p.roomUnder(q)
+		turns, room := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}}), q.byAge), p.roomUnder(q)
 		for s := turns.next(); room.open && s != own; s = turns.next() {
 			if s.Queued() {
 				room.admits(s)
@@ -165,9 +175,9 @@ func (q *Queue) seat(e *Entry) {
 	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.WasBooked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
 		return
 	}
-	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
+	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: int64(e.Submitted), held: e.Held}
 	if e.seat, s.late = s, !e.Held && q.lateUntil(e) != 0; pt != nil {
-		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
+		s.nodes += int(Total(pt.extras()))
 		if shared := pt.spec.Order; shared != nil {
 			s.priority, s.since, s.tieBreak = min(s.priority, shared.MostPriority), int64(shared.Since), shared.TieBreak
 		}
@@ -179,6 +189,10 @@ func (q *Queue) seat(e *Entry) {
 	}
 	if i := slices.IndexFunc(list, func(q *quota) bool { return q.Nodes < s.nodes }); s.held {
 		all.count(s.nodes, list...)
+		for _, under := range list {
+			under.held = append(under.held, s)
+			under.byAge = under.byAge && !s.spans()
+		}
 	} else if i >= 0 {
 		s.over = list[i]
 	} else {
@@ -191,6 +205,9 @@ func (all *quotas) unseat(e *Entry) {
 	case s == nil, s.over != nil:
 	case s.held:
 		all.count(-s.nodes, s.quotas...)
+		for _, under := range s.quotas {
+			under.held = slices.DeleteFunc(under.held, func(other *seat) bool { return other == s })
+		}
 	default:
 		all.putBack(s, 0)
 		all.leave(s, s.quotas[0])
@@ -200,13 +217,9 @@ func (all *quotas) unseat(e *Entry) {
 
 // lineOf makes the seat's if there is none.
 func (q *quota) lineOf(s *seat) *line {
-	owner := s.Owner
-	if pt := s.part; pt != nil && int(pt.spec.AllPieces) != len(pt.spec.Pieces) {
-		owner = nil
-	}
-	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.owner == owner })
+	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.owner == s.Owner && l.spans == s.spans() })
 	if i < 0 {
-		i, q.lines = len(q.lines), append(q.lines, &line{owner: owner, owners: map[*Member]int{}})
+		i, q.lines = len(q.lines), append(q.lines, &line{owner: s.Owner, spans: s.spans()})
 	}
 	return q.lines[i]
 }
@@ -215,7 +228,6 @@ func (all *quotas) join(s *seat, q *quota) {
 	l := q.lineOf(s)
 	i, _ := slices.BinarySearchFunc(l.seats, s, (*seat).compare)
 	l.seats = slices.Insert(l.seats, i, s)
-	l.owners[s.Owner]++
 	all.count(0, q)
 }
 
@@ -228,9 +240,6 @@ func (all *quotas) leave(s *seat, q *quota) {
 		l.seats[0], l.seats = nil, l.seats[1:]
 	} else {
 		l.seats = slices.Delete(l.seats, i, i+1)
-	}
-	if l.owners[s.Owner]--; l.owners[s.Owner] == 0 {
-		delete(l.owners, s.Owner)
 	}
 	q.lines = slices.DeleteFunc(q.lines, func(l *line) bool { return len(l.seats) == 0 })
 	all.count(0, q)

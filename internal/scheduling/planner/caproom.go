@@ -13,7 +13,7 @@ type capRoom struct {
 	passedOver int
 	remnants   map[uint64]remnant
 	// ahead is nil unless the seats are late.
-	ahead *plan.Timeline
+	ahead, afterRuns *plan.Timeline
 	// claims are in order of time. changeAt is when a seat so far would first run into one more, or zero.
 	claims   []lateClaim
 	changeAt int64
@@ -50,18 +50,19 @@ func (r *capRoom) admits(s *seat) bool {
 	return fits
 }
 
-// claimedFrom returns the most nodes that the late seats above one would have at once, before it ended.
+// claimedFrom returns the most nodes that the late seats above one would have at once before it ended, less those that runs will have left by then.
 func (r *capRoom) claimedFrom(s *seat) (most int) {
 	nodes := 0
 	for _, c := range r.claims {
 		switch last := c.at - s.Length; {
-		case c.seat.compare(s) > 0:
+		case s.before(c.seat, 0, 0):
 		case last >= max(r.now, s.NotBefore):
 			r.changeAt = earlierOf(r.changeAt, last+1)
 			return most
 		default:
 			nodes += c.nodes
-			most = max(most, nodes)
+			at := max(c.at, r.now)
+			most = max(most, nodes-int(r.afterRuns.Lowest(0, at, at+1)-r.afterRuns.Lowest(0, r.now, r.now+1)))
 		}
 	}
 	return most

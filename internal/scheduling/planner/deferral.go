@@ -24,10 +24,10 @@ func (q *Queue) weighDeferral(e *Entry) {
 	switch {
 	case !q.started && near > 0:
 		near = 0
+	case q.started && e.seat != nil && q.seatedAt(e) > p.env.Now() && (!far || q.seatedAt(e) < near):
+		near = q.seatedAt(e)
 	case !far:
 		return
-	case e.seat != nil && e.withinReachAt() > p.env.Now():
-		near = min(near, e.withinReachAt())
 	}
 	if e.nearing == nil {
 		e.nearing = &timers.Timer{}
@@ -42,17 +42,6 @@ func (q *Queue) weighDeferral(e *Entry) {
 
 func (q *Queue) isFar(e *Entry) bool {
 	return q.started && core.Time(e.NotBefore).Add(-q.planner.beginHorizon()) > q.planner.env.Now()
-}
-
-// withinReachAt returns when an entry may need a hold for the lead of its workflow, however far its begin time is.
-func (e *Entry) withinReachAt() core.Time {
-	switch pt := e.part; {
-	case pt == nil:
-		return core.Never
-	case pt.hold != nil:
-		return 0
-	}
-	return core.Time(e.NotBefore - e.part.reach)
 }
 
 // reserveFrom sets the time from which a part is reserved, or plan.Never. It must not be called during a pass.

@@ -29,7 +29,10 @@ func (p *Planner) Aim(m *wire.Aim) {
 		p.unsettle(pt)
 	}
 	former := pt.From
-	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
+	pt.slipsUntil, pt.reach, pt.barredUntil = m.SlipsUntil, m.Reach, m.BarredUntil
+	if pt.seat != nil && pt.seat.stage > 0 && (from == plan.Never) != (former == plan.Never) {
+		p.quotas.count(0, pt.seat.quotas...)
+	}
 	if pt.reach > 0 {
 		pt.reach += int64(pt.Margins().Tail) // The parent cannot tell that from its lead.
 	}

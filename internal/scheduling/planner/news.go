@@ -136,7 +136,8 @@ func (p *Planner) newsOf(f *surveyed, survey uint64) *wire.Openings {
 	was := pt.told
 	pt.told.tier = f.tier
 	if o != nil {
-		pt.survey, pt.told.digest, pt.told.distant, pt.told.soon = survey, f.digest, o.Distant, f.soon
+		o.BarredUntil = p.barredHere(pt)
+		pt.survey, pt.told.digest, pt.told.distant, pt.told.soon = survey, f.digest+uint64(o.BarredUntil), o.Distant, f.soon
 		p.noteTake(pt, f.take)
 		p.noteQuiet(pt)
 	}

@@ -106,6 +106,8 @@ type part struct {
 	presumed bool
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
+	// barredUntil is how long a cap, or a lack of nodes, keeps it from starting on another cluster.
+	barredUntil int64
 	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
 	aimed, aimedFar bool
 	former          formerAim

@@ -3,16 +3,18 @@ package planner
 import (
 	"cmp"
 	"container/heap"
+	"slices"
+	"time"
 
 	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/plan"
 )
 
 // turns goes through a quota's lines together, which must not change meanwhile.
 type turns struct {
-	owned cursors
-	// shared has the lines with no owner, and sharedCosts those of each owner's seats there so far.
-	shared      []*cursor
-	sharedCosts map[*Member]int64
+	fair cursors
+	// byAge has the lines of workflows that span clusters, if they go in the order that all share.
+	byAge []*cursor
 }
 
 // A cursor is the rest of a line, and what the seats so far add to the usage of its next one's owner.
@@ -22,11 +24,12 @@ type cursor struct {
 }
 
 func (c *cursor) before(other *cursor) bool {
-	a, b := c.seats[0], other.seats[0]
-	if order := cmp.Or(cmp.Compare(b.priority, a.priority), fairshare.CompareUse(a.Owner, b.Owner, c.cost, other.cost)); order != 0 {
-		return order < 0
-	}
-	return a.compare(b) < 0
+	return c.seats[0].before(other.seats[0], c.cost, other.cost)
+}
+
+// before adds a cost to the usage of each seat's owner.
+func (s *seat) before(other *seat, cost, othersCost int64) bool {
+	return cmp.Or(cmp.Compare(other.priority, s.priority), fairshare.CompareUse(s.Owner, other.Owner, cost, othersCost), s.compare(other)) < 0
 }
 
 type cursors []*cursor
@@ -41,32 +44,31 @@ func (h *cursors) Pop() (last any) {
 	return last
 }
 
-func newTurns(lines []*line) *turns {
-	t := &turns{sharedCosts: map[*Member]int64{}}
+func newTurns(lines []*line, byAge bool) *turns {
+	t := &turns{}
 	for _, l := range lines {
-		if c := (&cursor{line: *l}); l.owner == nil {
-			t.shared = append(t.shared, c)
+		if c := (&cursor{line: *l}); l.spans && byAge {
+			t.byAge = append(t.byAge, c)
 		} else {
-			t.owned = append(t.owned, c)
+			t.fair = append(t.fair, c)
 		}
 	}
-	heap.Init(&t.owned)
+	heap.Init(&t.fair)
 	return t
 }
 
 // next returns nil after the last.
 func (t *turns) next() *seat {
 	var first *cursor
-	if len(t.owned) > 0 {
-		first = t.owned[0]
+	if len(t.fair) > 0 {
+		first = t.fair[0]
 	}
-	for _, c := range t.shared {
-		if len(c.seats) == 0 {
-			continue
-		}
-		// One owner's usage must not put back the others in a shared line, so nothing younger passes that.
-		if c.cost = t.sharedCosts[c.seats[0].Owner]; first == nil || c.before(first) || len(c.owners) > 1 && c.seats[0].compare(first.seats[0]) < 0 {
-			first = c
+	fair := true
+	if len(t.byAge) > 0 {
+		c := slices.MinFunc(t.byAge, func(a, b *cursor) int { return a.seats[0].compare(b.seats[0]) })
+		// One owner's usage must not put back the others behind it, so nothing younger passes it then.
+		if first == nil || c.before(first) || len(t.byAge) > 1 && c.seats[0].compare(first.seats[0]) < 0 {
+			first, fair = c, false
 		}
 	}
 	if first == nil {
@@ -77,12 +79,25 @@ func (t *turns) next() *seat {
 		first.cost += s.Cost
 	}
 	switch {
-	case first.owner == nil:
-		t.sharedCosts[s.Owner] = first.cost
+	case !fair:
+		t.byAge = slices.DeleteFunc(t.byAge, func(c *cursor) bool { return len(c.seats) == 0 })
 	case len(first.seats) == 0:
-		heap.Pop(&t.owned)
+		heap.Pop(&t.fair)
 	default:
-		heap.Fix(&t.owned, 0)
+		heap.Fix(&t.fair, 0)
 	}
 	return s
+}
+
+// jointPatience is how long a workflow that has passed a cap may be without a joint start, before it has passed in vain.
+const jointPatience = 10 * time.Second
+
+// inVainAt returns when that will be so of a seat, or zero.
+func (s *seat) inVainAt(now int64) int64 {
+	if s.stage == 0 || s.From != plan.Never || !s.spans() {
+		s.inVainFrom = 0
+		return 0
+	}
+	s.inVainFrom = cmp.Or(s.inVainFrom, now)
+	return s.inVainFrom + int64(jointPatience)
 }

@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// mostBarred bounds the parts of a line whose wait for the cap is told to the parent, since each run changes that.
+const mostBarred = 256
+
+func (q *Queue) isMisplaced(e *Entry) bool {
+	return e.seat != nil && !e.seat.held && e.seat.late != (q.lateUntil(e) != 0)
+}
+
+// lateUntil is zero unless an entry is late.
+func (q *Queue) lateUntil(e *Entry) int64 {
+	until := q.lacksNodesUntil(e)
+	if e.part != nil {
+		until = max(until, e.part.barredUntil)
+	}
+	if until != 0 || q.started && q.seatedAt(e) > q.planner.env.Now() {
+		return max(until, e.NotBefore)
+	}
+	return 0
+}
+
+// lacksNodesUntil is zero if it lacks none. Absent nodes may be back until they are gone.
+func (q *Queue) lacksNodesUntil(e *Entry) int64 {
+	switch {
+	case !enough(e.Needs, q.expected):
+		return plan.Never
+	case !enough(e.Needs, q.up):
+		return max(q.planner.absences.until, 1)
+	}
+	return 0
+}
+
+// seatedAt returns when an entry's begin time ceases to make it late. A part may need a hold well before, for the lead of its workflow.
+func (q *Queue) seatedAt(e *Entry) core.Time {
+	if e.part == nil {
+		return core.Time(e.NotBefore).Add(-time.Second)
+	}
+	return core.Time(e.NotBefore - max(e.part.reach, int64(q.planner.beginHorizon())))
+}
+
+// barredHere returns a part's [wire.Openings.BarredUntil]. Only runs and nodes count, and no other waiting job, so that no two give way to each other.
+func (p *Planner) barredHere(pt *part) int64 {
+	s, now := pt.seat, p.env.Now()
+	if s == nil || s.held {
+		return 0
+	} else if s.over != nil {
+		return plan.Never
+	} else if i, _ := slices.BinarySearchFunc(s.quotas[0].lineOf(s).seats, s, (*seat).compare); i >= mostBarred {
+		return 0
+	}
+	until := p.lacksNodesUntil(&pt.Entry)
+	for _, q := range s.quotas {
+		if at, ok := q.afterRuns.Earliest([]plan.Need{{Nodes: int32(s.nodes), Classes: []int32{0}}}, int64(now), int64(now.Add(PlanningLimit)), 1); ok {
+			until = max(until, at)
+		}
+	}
+	if until < int64(now.Add(time.Minute)) {
+		return 0
+	}
+	return until
+}
