@@ -150,3 +150,25 @@ func TestACapCountsASliceAsANode(t *testing.T) {
 	s.wantAt(10, "first", running)
 	s.wantAt(10, "second", pending)
 }
+
+func TestSubAccountsShareTheirParentsCapByTheirShares(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("nested.toml", []byte(`name = 'nested'
+account = [
+  {name = 'top', max_nodes = 4},
+  {name = 'many', parent = 'top', shares = 1, users = ['u0', 'u1', 'u2', 'u3']},
+  {name = 'one', parent = 'top', shares = 3, users = ['quinn']},
+]
+cluster = [{name = 'a', nodes = [{names = 'a[1-4]', cpus = 1, memory = '1G'}]}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	s.send(0, job("busy", "zed", 10, on("a", 4)))
+	for i := range 4 {
+		s.send(1, job(fmt.Sprint("q", i), "quinn", hour, on("a", 1)))
+		s.send(2, job(fmt.Sprint("u", i), fmt.Sprint("u", i), hour, on("a", 1)))
+	}
+	s.wantAt(20, "q2", running)
+	s.wantAt(20, "u0", running)
+}

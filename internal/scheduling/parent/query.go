@@ -65,6 +65,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if queues, err := p.lobby.Plan(call, spec); !queues {
 		return err
 	}
+	spec = jobspec.AsUrgent(spec)
 	if m := p.agreeing.newMenu(0, spec, p.env.Now()); m != nil {
 		p.agreeing.planChoice(call, spec, m)
 		return nil

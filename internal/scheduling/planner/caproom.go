@@ -55,7 +55,7 @@ func (r *capRoom) claimedFrom(s *seat) (most int) {
 	nodes := 0
 	for _, c := range r.claims {
 		switch last := c.at - s.Length; {
-		case s.before(c.seat, 0, 0):
+		case s.before(c.seat, nil):
 		case last >= max(r.now, s.NotBefore):
 			r.changeAt = earlierOf(r.changeAt, last+1)
 			return most

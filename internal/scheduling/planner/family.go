@@ -14,7 +14,9 @@ import (
 // going through them. A contender is an entry that would start, or nudge, if it fitted now.
 // Contenders are filed by family, shape and length, and all other entries by a time.
 type index struct {
-	families map[string]*family
+	// anyBorrows is set once a family does, even that of a job which is only planned.
+	anyBorrows bool
+	families   map[string]*family
 	// active has every family with an entry, and perhaps some that have just lost their last.
 	active []*family
 	others []other
@@ -65,6 +67,7 @@ type other struct {
 
 // familyOf returns the family of some needs, and makes it if it is new.
 func (x *index) familyOf(needs []plan.Need, borrows bool, lots plan.Lots) *family {
+	x.anyBorrows = x.anyBorrows || borrows
 	x.key = strconv.AppendBool(x.key[:0], borrows)
 	for _, need := range needs {
 		for _, class := range need.Classes {

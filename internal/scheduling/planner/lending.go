@@ -156,9 +156,9 @@ func (s *slot) lend(lent []Span) []Span {
 	return lent
 }
 
-// lentTo returns the room that is lent, if any entry in the queue may have it.
+// lentTo returns the room that is lent, if any entry may have it.
 func (all *reservations) lentTo(x *index) []Span {
-	if all.lent != nil && slices.ContainsFunc(x.active, func(f *family) bool { return f.borrows }) {
+	if all.lent != nil && x.anyBorrows {
 		return all.lent
 	}
 	return nil

@@ -15,21 +15,26 @@ type turns struct {
 	fair cursors
 	// byAge has the lines of workflows that span clusters, if they go in the order that all share.
 	byAge []*cursor
+	// costs has those of the seats so far. If the lines are of several accounts or kinds, one seat may move many lines.
+	costs costs
+	mixed bool
 }
 
-// A cursor is the rest of a line, and what the seats so far add to the usage of its next one's owner.
+type costs = fairshare.More[*Entry]
+
+// A cursor is the rest of a line.
 type cursor struct {
 	line
-	cost int64
+	costs costs
 }
 
 func (c *cursor) before(other *cursor) bool {
-	return c.seats[0].before(other.seats[0], c.cost, other.cost)
+	return c.seats[0].before(other.seats[0], c.costs)
 }
 
-// before adds a cost to the usage of each seat's owner.
-func (s *seat) before(other *seat, cost, othersCost int64) bool {
-	return cmp.Or(cmp.Compare(other.priority, s.priority), fairshare.CompareUse(s.Owner, other.Owner, cost, othersCost), s.compare(other)) < 0
+// before adds some costs to the owners' usage.
+func (s *seat) before(other *seat, more costs) bool {
+	return cmp.Or(cmp.Compare(other.priority, s.priority), fairshare.CompareUse(s.Owner, other.Owner, more), s.compare(other)) < 0
 }
 
 type cursors []*cursor
@@ -45,9 +50,10 @@ func (h *cursors) Pop() (last any) {
 }
 
 func newTurns(lines []*line, byAge bool) *turns {
-	t := &turns{}
+	t := &turns{costs: costs{}}
 	for _, l := range lines {
-		if c := (&cursor{line: *l}); l.spans && byAge {
+		t.mixed = t.mixed || l.spans != lines[0].spans || l.seats[0].Owner.Account != lines[0].seats[0].Owner.Account
+		if c := (&cursor{*l, t.costs}); l.spans && byAge {
 			t.byAge = append(t.byAge, c)
 		} else {
 			t.fair = append(t.fair, c)
@@ -76,7 +82,7 @@ func (t *turns) next() *seat {
 	}
 	s := first.seats[0]
 	if first.seats = first.seats[1:]; s.Queued() && s.takes() > 0 {
-		first.cost += s.Cost
+		t.costs.Add(s.Owner, s.Cost)
 	}
 	switch {
 	case !fair:
@@ -85,6 +91,9 @@ func (t *turns) next() *seat {
 		heap.Pop(&t.fair)
 	default:
 		heap.Fix(&t.fair, 0)
+	}
+	if t.mixed {
+		heap.Init(&t.fair)
 	}
 	return s
 }
