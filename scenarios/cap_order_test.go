@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -171,4 +172,14 @@ cluster = [{name = 'a', nodes = [{names = 'a[1-4]', cpus = 1, memory = '1G'}]}]`
 	}
 	s.wantAt(20, "q2", running)
 	s.wantAt(20, "u0", running)
+}
+
+func TestKnownAHoldKeepsItsCapFromAHigherWorkflow(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("busy", "zed", 500, on("b", 7)))
+	s.send(1, job("promised", "bea", 60, on("a", 2), on("b", 2)))
+	s.send(20, ranked(1, job("higher", "bo", 60, on("a", 1), on("b", 1))))
+	s.wantAt(19, "promised", tuttiv1.State_STATE_PROMISED)
+	s.RunUntil(40)
+	knownbug.Expect(t, "T19-1", errorIf(s.get("higher").Summary.State == waiting, "the higher workflow waits beside idle nodes"))
 }

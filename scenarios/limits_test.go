@@ -166,3 +166,14 @@ func TestAWorkflowThatHasJustBeenGivenMoreTimeOutlastsAnOutage(t *testing.T) {
 	s.RunUntil(1000)
 	s.wantRun(s.Number("w"), tuttiv1.State_STATE_COMPLETED, 0, 900)
 }
+
+func TestABookingThatLacksANodeBarsNoMoreTimeOnOtherKinds(t *testing.T) {
+	s := withGPUs(t, 4, 2, "")
+	s.send(0, job("plain", "ann", 200, on("a", 1)))
+	s.send(1, booking("gpus", "bea", 300, hour, onGPUs(2)))
+	s.drainBetween(10, hour, "g1")
+	s.wantAt(100, "gpus", waiting)
+	if err := s.setLimit(s.Number("plain"), hour); err != nil {
+		t.Error(err)
+	}
+}

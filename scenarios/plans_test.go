@@ -20,7 +20,7 @@ func TestAnUrgentJobIsPlannedAtItsOwnRank(t *testing.T) {
 	s.send(0, preemptible("victim", 5, on("a", 8)))
 	s.send(1, ranked(1, job("queued", "ann", hour, on("a", 8))))
 	s.RunUntil(10)
-	s.wantPlannedBy(parent, hurried("urgent", on("a", 8)), 60)
+	s.wantPlannedBy(parent, limited(hour, hurried("urgent", on("a", 6))), 60)
 }
 
 func TestAPreemptibleJobIsPlannedOnLentNodes(t *testing.T) {

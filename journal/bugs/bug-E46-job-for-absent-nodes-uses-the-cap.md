@@ -8,6 +8,8 @@
 
 **Cost.** If the nodes return at once, it may wait up to 12 minutes for such a job.
 
-**Still open.** A workflow keeps its place on its other clusters. They know only that it has no joint start, which is also true of one that is capped elsewhere.
+**A workflow's other clusters** knew only that it had no joint start. Giving way for that alone makes two workflows give way to each other for ever. So each cluster now says until when its owner's runs, or its missing nodes, bar the part, and the parent passes on the latest. No waiting job counts in that time. Elsewhere the workflow is late until then.
 
-**Test:** `TestAJobThatWaitsForADrainedNodeLeavesItsCapToOthers`. `TestKnownAWorkflowThatWaitsForADrainedNodeKeepsItsCapOnItsOtherClusters` is expected to fail.
+**Cost.** If those runs end early, it waits for what was let in meanwhile, as it would for backfill. The link between sites has two more fields.
+
+**Test:** `TestAJobThatWaitsForADrainedNodeLeavesItsCapToOthers`, `TestAWorkflowThatWaitsForADrainedNodeLeavesItsCapOnItsOtherClusters`.

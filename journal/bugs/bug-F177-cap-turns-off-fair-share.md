@@ -6,6 +6,14 @@
 
 **Fix.** Each owner has a line, and the lines take turns by usage, with what has been admitted so far.
 
-**Still open.** Workflows that span clusters share one line by age. Usage differs by cluster, and [two orders would deadlock](../caps.md). The parent would have to give them one order and keep it up to date, which we did not try.
+**Workflows that span clusters** at first kept one line by age, since usage differs by cluster, and [two orders would deadlock](../caps.md).
 
-**Test:** `TestAnAccountsUsersShareItsCapFairly`. `TestKnownWorkflowsThatSpanClustersPassACapByAge` is expected to fail.
+| Cure | Verdict |
+| --- | --- |
+| The parent dates each by its owner's queued work | One order everywhere, but it ignores usage, so a heavy user's first passes a light user's second. Not built |
+| The site's order of waiting workflows | Capped ones count for nothing in it. Not built |
+| **Fair-share, until one has passed the cap and had no joint start for 10 s. Then age, until one is promised** | Chosen. Every cluster of a deadlock has such a workflow, and each return to fair-share follows progress |
+
+**Cost.** Where clusters disagree, the cap idles for 10 s, and the older workflow goes first.
+
+**Test:** `TestAnAccountsUsersShareItsCapFairly`, `TestTwoWorkflowsThatEachRankFirstUnderOneClustersCapBothStart`.

@@ -30,7 +30,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Settle":       `job:job`,
 	"tutti.wire.Abort":        `job:job attempt revision`,
 	"tutti.wire.Doubt":        `job:job attempt until:time`,
-	"tutti.wire.Go":           `job:job attempt revision meeting`,
+	"tutti.wire.Go":           `job:job attempt revision meeting key:stays`,
 	"tutti.wire.Meeting":      `leads rendezvous ports sites groups:stays`,
 	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail cluster:stays agent:stays abroad:stays partner:stays`,
 	"tutti.wire.Hail":         `job word from to again`,
