@@ -9,3 +9,5 @@
 **Fix.** Slurm's commands fetch the array's too. A task is explained by any dependency of its array's that has failed.
 
 **Test.** `TestSlurmsCommandsOnJobsThatWait`.
+
+**What failed.** At first the task spoke of that dependency as its own. The explorer's user then tried to change the task, which is refused, and 24 of 296 seeds never finished.

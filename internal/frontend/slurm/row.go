@@ -142,7 +142,7 @@ func (r *row) reason() string {
 		return "Reservation"
 	case r.state() == timedOut:
 		return "TimeLimit"
-	case r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY && strings.HasPrefix(r.Reason, jobspec.NeverMet):
+	case r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY && (strings.HasPrefix(r.Reason, jobspec.NeverMet) || strings.HasPrefix(r.Reason, jobspec.NeverMetByArray)):
 		return "DependencyNeverSatisfied"
 	case r.state() == pending && int(r.Cause) < len(causeWords):
 		return causeWords[r.Cause]

@@ -31,6 +31,7 @@ type view struct {
 	queued    *planner.Entry
 	run       *wire.RunStatus
 	ticket    *rows.Ticket
+	stuckOn   *tuttiv1.Dependency
 	submitted core.Time
 	ended     core.Time
 	recorded  core.Time
@@ -62,7 +63,7 @@ func viewOfRow(row *rows.ChildJob) view {
 // viewOf describes a row. With its job, the view can give an estimate.
 func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
-	v.ticket = c.lobby.Shown(v.ticket)
+	v.stuckOn = c.lobby.StuckOn(v.ticket)
 	switch {
 	case row.State != tuttiv1.State_STATE_PENDING:
 	case row.Fence != 0:
@@ -123,7 +124,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if v.silence != nil {
 		jobspec.ShowUnknown(s, v.silence)
 	}
-	lobby.Explain(s, v.ticket)
+	lobby.Explain(s, v.ticket, v.stuckOn)
 	return s
 }
 

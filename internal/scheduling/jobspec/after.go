@@ -23,6 +23,9 @@ const maxChanged = 16
 // NeverMet begins the reason of a job that keeps waiting in vain.
 const NeverMet = "it can never have "
 
+// NeverMetByArray begins that of each task of such an array.
+const NeverMetByArray = "its array can never have "
+
 // kindWords is indexed by kind.
 var kindWords = []string{"", "afterok", "afterany", "afternotok", "aftercorr", "singleton"}
 

@@ -24,24 +24,23 @@ const heldInSeat = tuttiv1.Cause_CAUSE_HELD
 // seated reports whether a task counts against its array's throttle.
 func seated(t *rows.Ticket) bool { return t.Outside == 0 || t.Outside == heldInSeat }
 
-// Shown returns the ticket by which to explain a job. A task's gains any dependency of its array's that can never be met.
-func (l *Lobby) Shown(t *rows.Ticket) *rows.Ticket {
-	if t.GetOutside() != tuttiv1.Cause_CAUSE_DEPENDENCY {
-		return t
+// StuckOn returns a dependency that a task's array can never have, or nil.
+func (l *Lobby) StuckOn(t *rows.Ticket) *tuttiv1.Dependency {
+	if a := l.arrays[t.GetArray()]; a != nil && a.stuck() {
+		return a.row.After[0]
 	}
-	if a := l.arrays[t.Array]; a != nil && a.stuck() {
-		t = revised(t)
-		t.After = a.row.After[:1]
-	}
-	return t
+	return nil
 }
 
-// Explain adds to a job's summary what its ticket, which may be nil, says.
-func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
+// Explain adds to a job's summary what its ticket says, and what its array is stuck on. Either may be nil.
+func Explain(s *tuttiv1.Summary, t *rows.Ticket, stuckOn *tuttiv1.Dependency) {
 	s.ArrayId, s.ArrayIndex = t.GetArray(), t.GetIndex()
 	if !Open(t) && !jobspec.Finished(s.State) {
 		s.Start = 0
 		s.Cause, s.Reason = why(t)
+		if stuckOn != nil && s.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY {
+			s.Reason = jobspec.NeverMetByArray + jobspec.FormatAfter(stuckOn) + ": change the array with tutti after, or cancel it"
+		}
 	} else if t.GetRestored() != 0 && !jobspec.Finished(s.State) {
 		s.Cause = holdOn(t)
 	}

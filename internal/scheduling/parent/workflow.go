@@ -209,7 +209,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		jobspec.ShowCapped(s)
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
-	lobby.Explain(s, g.lobby.Shown(w.row.Ticket))
+	lobby.Explain(s, w.row.Ticket, g.lobby.StuckOn(w.row.Ticket))
 	if w.bookedInDoubt() && w.spec.NoRequeue && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}
