@@ -19,6 +19,7 @@ func (p *Planner) KeepFallback(h *Hold, besideCommitted bool, lost func()) {
 	p.DropFallback(h)
 	f := fallback{hold: h, besideCommitted: besideCommitted, lost: lost}
 	p.layFallback(&f)
+	p.countFallback(f, 1)
 	p.holds.fallbacks, p.holds.floor = append(p.holds.fallbacks, f), min(p.holds.floor, h.Row.Part.Priority)
 }
 
@@ -30,10 +31,20 @@ func (p *Planner) layFallback(f *fallback) {
 	swap(p.padded, nil, f.spans)
 }
 
+// countFallback keeps its room under its owner's caps too, once the attempt that had that room has failed.
+func (p *Planner) countFallback(f fallback, sign int32) {
+	if part := f.hold.Row.Part; !f.besideCommitted {
+		for _, piece := range part.Pieces {
+			p.CountNodes(p.Tree.Member(part.Account, part.User), sign*piece.Nodes)
+		}
+	}
+}
+
 // DropFallback undoes KeepFallback.
 func (p *Planner) DropFallback(h *Hold) {
 	if i := slices.IndexFunc(p.holds.fallbacks, func(f fallback) bool { return f.hold == h }); i >= 0 {
 		swap(p.padded, p.holds.fallbacks[i].spans, nil)
+		p.countFallback(p.holds.fallbacks[i], -1)
 		p.holds.fallbacks = slices.Delete(p.holds.fallbacks, i, i+1)
 		p.Replan()
 	}
