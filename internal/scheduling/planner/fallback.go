@@ -46,6 +46,7 @@ func (p *Planner) DropFallback(h *Hold) {
 		swap(p.padded, p.holds.fallbacks[i].spans, nil)
 		p.countFallback(p.holds.fallbacks[i], -1)
 		p.holds.fallbacks = slices.Delete(p.holds.fallbacks, i, i+1)
+		p.holds.rousing.freed = true
 		p.Replan()
 	}
 }

@@ -32,6 +32,9 @@ type Hold struct {
 	rousedAt core.Time
 	// rest is how long it waited after its last failed move.
 	rest time.Duration
+	// crowded is set if its last quote left out room that was kept for others to decide on. retries counts such failures in a row.
+	crowded bool
+	retries int
 	// reachedAt is when it was laid, or a pass last came to it.
 	reachedAt int64
 	// roomAt is when other holds may next be moved, to make up nodes that it has lost.
@@ -117,6 +120,7 @@ func (p *Planner) Lay(h *Hold) {
 	p.lift(h)
 	p.laySpans(h)
 	p.keepMemo(h, had, before)
+	p.holds.rousing.freed = p.holds.rousing.freed || len(had) > 0 && had[0].Until > h.spans[0].Until
 	p.holds.note(h)
 	h.reachedAt = int64(p.env.Now())
 	if h.Row.Committed != nil {

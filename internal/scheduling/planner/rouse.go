@@ -18,6 +18,8 @@ const (
 
 type rousing struct {
 	wanted, runEnded bool
+	// freed is set if nodes have come free since the last pass.
+	freed bool
 	// last is when holds were last roused, and paidUntil when the times so far will have been spread out enough.
 	last, paidUntil core.Time
 }
@@ -44,7 +46,9 @@ func (p *Planner) WorkflowYields() {
 }
 
 // RunEnded follows the end of any run.
-func (p *Planner) RunEnded() { p.holds.rousing.runEnded = int64(p.env.Now()) < p.holds.hopeUntil }
+func (p *Planner) RunEnded() {
+	p.holds.rousing.freed, p.holds.rousing.runEnded = true, int64(p.env.Now()) < p.holds.hopeUntil
+}
 
 // rouse reports whether the hold had to be.
 func (p *Planner) rouse(h *Hold, now core.Time) bool {
@@ -65,11 +69,24 @@ func (p *Planner) rouseHopefuls(now core.Time) {
 	}
 }
 
+// endRests follows new room. A hold that went on resting would leave that to a lower entry, though it could move now.
+func (p *Planner) endRests(now core.Time) {
+	for _, h := range p.holds.placed {
+		if h.part.state == resting {
+			p.rouse(h, now)
+		}
+	}
+}
+
 func (p *Planner) rouseHolds(now core.Time) {
 	r := &p.holds.rousing
 	if r.runEnded {
 		r.runEnded = false
 		p.rouseHopefuls(now)
+	}
+	if r.freed || r.wanted {
+		r.freed = false
+		p.endRests(now)
 	}
 	wanted := r.wanted && now.Sub(r.last) >= rouseGap && r.paidUntil <= now
 	r.wanted = false
