@@ -37,6 +37,9 @@ func TestFewMovesTakeRoomThatAHigherHoldCouldMoveTo(t *testing.T) {
 	var promises, robberies atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d of %d promises and moves took such room", robberies.Load(), promises.Load())
+		if robberies.Load()*100 > promises.Load() {
+			t.Error("want at most one in 100, for the moves that are agreed in one moment")
+		}
 	})
 	eachSeed(t, 100, func(t *testing.T, seed uint64) {
 		w := newWorld(t, 9*seed, sim.Options{})

@@ -143,7 +143,7 @@ func (n *negotiator) partsToAsk(w *workflow) []*part {
 	case w.phase != due && w.phase != fresh && w.phase != idle, !w.eligible(), n.live[w.id] != w, n.fencedLoss(w.id) != nil:
 		return nil
 	case m == nil || w.decided() || n.mayFallBack(w):
-		if w.phase != idle || slices.ContainsFunc(w.parts, nudged) && w.every(func(pt *part) bool { return pt.nudged || pt.hadRoom }) {
+		if w.phase != idle || w.every(nudged) {
 			return w.parts
 		}
 		return n.partsToSwapTo(w)

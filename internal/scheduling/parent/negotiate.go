@@ -90,7 +90,6 @@ func (n *negotiator) beginRound(w *workflow, parts []*part) {
 	r := &round{poll: n.newPoll(parts, &wire.Ask{Firm: w.rounds > 0, Unwatched: !early && len(w.submitters.calls) == 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
-		b.part.hadRoom = b.quote.Turn && w.decided() && !w.swaps(r) && worthMoving(n.env.Now(), w.start(), b.estimate())
 		b.part.hadTurn = b.part.hadTurn || b.quote.Turn
 		n.noteOffer(w, b)
 		n.weighSoon(w, r)
@@ -294,7 +293,7 @@ func (n *negotiator) commit(w *workflow, r *round) {
 	}
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
-		pt.nudged, pt.hadRoom, pt.openings, pt.aim = false, false, openings{}, aim{}
+		pt.nudged, pt.openings, pt.aim = false, openings{}, aim{}
 		pt.link.carry(send, n.commitMessage(w, pt))
 	}
 	n.wake(w)

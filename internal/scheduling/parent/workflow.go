@@ -97,8 +97,6 @@ type partState struct {
 	tentative uint32
 	// nudged is set if the child thinks that another round is worthwhile.
 	nudged bool
-	// hadRoom is set if its last quote had room for a move that a partner could not make. It rests, so the partners' nudges are enough.
-	hadRoom bool
 	// keptAt is since when the child has kept room for that, or zero.
 	keptAt core.Time
 	// hadTurn is set once its turn has come, even if that has passed.

@@ -39,8 +39,6 @@ type turn struct {
 	part   *part
 	state  partState
 	nudges bool
-	// crowded is a quoted hold's.
-	crowded bool
 	pin    []Span
 	view   *plan.Timeline
 	found  *foundQuote
@@ -107,9 +105,6 @@ func (p *Planner) takeNote(pass *pass) {
 		p.become(t.part, t.state)
 		if t.state == pinned {
 			t.part.pin, t.part.view, t.part.firm = t.pin, t.view, t.part.ask.Firm
-		}
-		if h := t.part.hold; h != nil {
-			h.crowded = t.crowded
 		}
 		if t.found != nil {
 			t.part.found = t.found

@@ -32,9 +32,6 @@ type Hold struct {
 	rousedAt core.Time
 	// rest is how long it waited after its last failed move.
 	rest time.Duration
-	// crowded is set if its last quote left out room that was kept for others to decide on. retries counts such failures in a row.
-	crowded bool
-	retries int
 	// reachedAt is when it was laid, or a pass last came to it.
 	reachedAt int64
 	// roomAt is when other holds may next be moved, to make up nodes that it has lost.

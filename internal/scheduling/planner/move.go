@@ -16,8 +16,6 @@ const (
 	// These bound how long a hold waits to nudge again after a failed move.
 	firstMoveRest   = keepFor / 4
 	longestMoveRest = time.Minute
-	// mostRetries is how often it does not wait, if undecided room may have been all that was in its way.
-	mostRetries = 1
 	// mostLifts bounds the spans of lower holds that one pass lifts, to see whether higher ones could move.
 	mostLifts = 8192
 )
@@ -260,13 +258,6 @@ func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 // lower may have the nodes that come free meanwhile. So the wait is short at first, and doubles.
 func (p *Planner) MoveFailed(h *Hold) {
 	pt := h.part
-	if h.crowded && h.retries < mostRetries {
-		h.crowded, h.retries = false, h.retries+1
-		p.become(pt, watching)
-		p.ReplanFor(&pt.Entry)
-		return
-	}
-	h.retries = 0
 	wait := time.Duration(pt.hold.Committed().From - int64(p.env.Now()))
 	h.rest = min(max(2*h.rest, firstMoveRest), core.MoveGain(wait/2), longestMoveRest)
 	p.rest(pt, h.rest)

@@ -224,7 +224,7 @@ func (p *pass) addExactQuote(pt *part, q *wire.Quote) {
 func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.addExactQuote(pt, p.roomFor(pt, at, last))
 	t := p.decide(pt, pinned)
-	p.stale, t.crowded = true, len(p.extra) > 0
+	p.stale = true
 	if len(pt.family.lots) > 1 || p.lifted.any() || pt.Nodes+Total(pt.extras()) >= spareFrom {
 		t.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { t.view.CopyFrom(&p.line.Timeline) })

@@ -18,7 +18,7 @@ const (
 
 type rousing struct {
 	wanted, runEnded bool
-	// freed is set if nodes have come free since the last pass.
+	// freed is set if a run or a hold has given up room since the last pass.
 	freed bool
 	// last is when holds were last roused, and paidUntil when the times so far will have been spread out enough.
 	last, paidUntil core.Time
