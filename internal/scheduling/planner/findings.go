@@ -168,7 +168,7 @@ func (p *Planner) carryOut(pass *pass) {
 		pass.starts = slices.DeleteFunc(pass.starts, p.overtaken)
 	}
 	left := pass.starts
-	frozen := p.env.Now() < p.holds.ousted.awaitedUntil || slices.ContainsFunc(p.parts.pinned, func(pt *part) bool { return pt.firm })
+	frozen := p.startsAwaitAims(pass) || p.env.Now() < p.holds.ousted.awaitedUntil || slices.ContainsFunc(p.parts.pinned, func(pt *part) bool { return pt.firm })
 	if !frozen && len(left) > 0 {
 		sample := pass.sample()
 		if left = p.host.Launch(pass.starts); sample != nil && len(left) == 0 {
