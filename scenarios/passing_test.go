@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -100,4 +101,31 @@ func losesNodesOnAFullCluster(t *testing.T, size, lost int) *stage {
 		s.Inject(nodeDown(node, day))
 	}
 	return s
+}
+
+func TestAnUrgentJobTakesTheSparesOfABooking(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, prolog("a[1-8]", 1, 1))
+	s.send(1, booking("booked", "bea", 3*hour, 10*minute, on("a", 1)))
+	urgent := job("urgent", "bo", 4*hour, on("a", 6))
+	urgent.Urgent, urgent.Account = true, "beam"
+	s.send(5, urgent)
+	r := s.finish(4 * hour)
+	r.wantStart("urgent", 5, 20)
+	r.wantStart("booked", 3*hour-1, 3*hour+1)
+}
+
+// The audit judges each start.
+func TestDrawnJobsOfAnAccountsUsersTakeTurnsUnderItsCap(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, dice := cappedStage(t), rand.New(rand.NewPCG(seed, 5))
+			for i := range 40 {
+				user, pieces := []string{"bea", "bea", "bea", "bo", "zed"}[dice.IntN(5)], []trace.Piece{on("a", 1+dice.Int32N(2)), on("b", 1)}
+				line := job(fmt.Sprint("j", i), user, 20+200*dice.Float64(), pieces[:1+int(seed%2)*dice.IntN(2)]...)
+				s.send(1500*dice.Float64(), limited(240, ranked(dice.Int32N(9)/8, line)))
+			}
+			s.finish(2 * hour)
+		})
+	}
 }

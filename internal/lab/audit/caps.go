@@ -72,8 +72,8 @@ func (h *history) fitsUnder(j *job, mates []*job, cluster string, most int) floa
 	})
 	priority := slices.Min(j.priorities(-never, never))
 	ahead := func(other *job) bool {
-		if other.submit.User != j.submit.User && slices.Max(other.priorities(-never, never)) == priority {
-			return true // It may have the better fair-share.
+		if other.submit.User != j.submit.User && slices.Max(other.priorities(-never, never)) == priority && !h.lighter(j, other, cluster, other.sent(), j.turn()) {
+			return true
 		}
 		return other.sent() <= max(j.submit.Replied, or(j.submit.Begin, -never))+clockSlack || !other.mayBeCapped() || slices.Max(other.priorities(-never, never)) > priority
 	}

@@ -31,7 +31,7 @@ func (h *history) checkOrder(v *Verdict) {
 		}
 	}
 	gated := h.checkGates(v)
-	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v) + h.checkReservations(v) + h.checkCaps(v)
+	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v) + h.checkReservations(v) + h.checkCaps(v) + h.checkTurnsUnderCaps(v)
 	v.Detail = fmt.Sprintf("%d starts, %d jobs in %d recomputed passes", starts, entries, len(h.Passes))
 	if preempted := h.checkPreemptions(v); preempted > 0 {
 		v.Checked, v.Detail = v.Checked+preempted, v.Detail+fmt.Sprintf(", %d preemptions", preempted)

@@ -243,6 +243,9 @@ func (f *finisher) submit(j *job) Submit {
 		s.Book, s.Priority = true, max(l.Priority, core.BookingPriority)
 	}
 	s.Deadline, s.Reservation, s.Caps = l.Deadline, l.Reservation, capsOn(f.site, l)
+	if s.Caps != nil {
+		s.ChargedTo, s.Shares = memberOf(f.site, l)
+	}
 	if l.Urgent {
 		s.Urgent, s.Priority = true, jobspec.UrgentPriority(l.Priority)
 	}

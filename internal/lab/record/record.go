@@ -155,6 +155,9 @@ type Submit struct {
 	Reservation string   `json:"reservation,omitempty"`
 	// Caps has the max_nodes of its user and its accounts.
 	Caps map[string]int `json:"caps,omitempty"`
+	// With any, ChargedTo is its account, even if it named none, and Shares its user's there.
+	ChargedTo string  `json:"charged_to,omitempty"`
+	Shares    float64 `json:"shares,omitempty"`
 	// Array is the id of a task's array, which has no line of its own.
 	Array string `json:"array,omitempty"`
 	trace.Gates

@@ -49,3 +49,10 @@ func capsOn(s *site.Site, job *trace.Line) (nodes map[string]int) {
 	}
 	return nodes
 }
+
+func memberOf(s *site.Site, job *trace.Line) (account string, shares float64) {
+	if a := s.Account(cmp.Or(job.Account, s.HomeAccount(job.User))); a != nil {
+		return a.Name, cmp.Or(a.Users[job.User], 1)
+	}
+	return "", 0
+}

@@ -51,7 +51,7 @@ func (s *State) Plan() *Plan {
 func (p *Plan) sequence() (all []*Job) {
 	add := func(jobs []*Job) {
 		for _, j := range jobs {
-			if !j.isWorkflow() && !slices.Contains(all, j) {
+			if !j.isWorkflow() && !slices.Contains(all, j) && !p.state.isCapped(j) {
 				all = append(all, j)
 			}
 		}
@@ -114,6 +114,10 @@ func (s *State) afterRuns() room {
 		if j.Stage == Running {
 			free.hold(j)
 		}
+	}
+	for _, slot := range s.Slots {
+		from, until := slot.Begin-arming-s.Leads[slot.Cluster], slot.End+arming+startWindow+usualGrace
+		free[slot.Cluster].Reserve(int64(from), int64(until), []int32{slot.Nodes})
 	}
 	return free
 }

@@ -2,6 +2,7 @@
 // no messages and no memory, and shares no code with the schedulers. Its tests hold the real site to it.
 //
 // It takes a cluster's nodes to be alike and in service, and knows no spares, bookings or alternatives.
+// So it has leads only for ordinary jobs. It knows users' caps for those too, and reservations without their jobs.
 package siteplan
 
 import (
@@ -19,6 +20,16 @@ type State struct {
 	Jobs []*Job
 	// Past has the node-seconds of the runs that have ended, by cluster.
 	Past map[string]map[Owner]float64
+	// Leads has what each cluster allows for its prologs.
+	Leads map[string]time.Duration
+	Slots []Slot
+}
+
+// A Slot is one of a reservation's, on one cluster.
+type Slot struct {
+	Cluster    string
+	Nodes      int32
+	Begin, End time.Duration
 }
 
 // An Owner is a user under an account, or under none. Without a user it is the account itself.
@@ -43,6 +54,8 @@ type Job struct {
 	// Grace is zero for the usual one.
 	Grace               time.Duration
 	Urgent, Preemptible bool
+	// Lead is its cluster's. An ordinary job's reserved start is when its prologs begin.
+	Lead time.Duration
 	// Nodes are by cluster.
 	Nodes map[string]int32
 	Stage Stage
@@ -78,7 +91,7 @@ func (j *Job) reserves() (lead, length time.Duration) {
 		lead = slack + arming
 	}
 	_, until := j.taken(0)
-	return lead, lead + until
+	return lead, lead + j.Lead + until
 }
 
 func (j *Job) cost(cluster string) float64 {
@@ -86,4 +99,4 @@ func (j *Job) cost(cluster string) float64 {
 }
 
 // isFar reports whether the job cannot start soon.
-func (s *State) isFar(j *Job) bool { return j.Begin > s.Now+3*s.Site.Policy.Horizon }
+func (s *State) isFar(j *Job) bool { return j.Begin > s.Now+3*s.Site.Policy.Horizon || s.isCapped(j) }

@@ -70,7 +70,8 @@ func clusterText(name rune, nodes int) string {
 }
 
 // newWorld has 2 to 10 clusters. Its owners have used them unevenly in its first 100 s, so their ranks differ from one to the next.
-func newWorld(t *testing.T, seed uint64, options sim.Options) *world {
+// edits are pairs of an old and a new text for the site file.
+func newWorld(t *testing.T, seed uint64, options sim.Options, edits ...string) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 32)), t: t}
 	w.owners, w.workflows, w.urgent = 1+w.IntN(len(owners)), 30+30*w.IntN(3), 15*(w.IntN(3)/2)
 	text := accounts
@@ -78,7 +79,7 @@ func newWorld(t *testing.T, seed uint64, options sim.Options) *world {
 		text += clusterText(rune('a'+c), 4+w.IntN(9))
 	}
 	var err error
-	if w.site, err = site.Parse("drawn.toml", []byte(text)); err != nil {
+	if w.site, err = site.Parse("drawn.toml", []byte(strings.NewReplacer(edits...).Replace(text))); err != nil {
 		t.Fatal(err)
 	}
 	if w.Sim, err = sim.New(w.site, &w.trace, options); err != nil {

@@ -158,7 +158,8 @@ func (p *Planner) awaitingVictims(h *Hold) (spans []Span) {
 	return spans
 }
 
-// evictableFor is yieldingTo for a part that evicts. It also overlooks endings, and what lower ones keep and have not been promised.
+// evictableFor is yieldingTo for a part that evicts. It also overlooks endings, the spares of bookings and
+// tenants, and what lower ones keep and have not been promised.
 func (p *pass) evictableFor(pt *part) overlooked {
 	var spans []Span
 	state := p.stateOf(pt)
@@ -174,7 +175,7 @@ func (p *pass) evictableFor(pt *part) overlooked {
 		}
 	}
 	for _, h := range p.planner.holds.placed {
-		if h.firmness() < pt.Priority && (p.quotes || !h.isUndecided(p.now)) {
+		if (h.firmness() < pt.Priority || h.firmness() >= yieldsToBookings) && (p.quotes || !h.isUndecided(p.now)) {
 			spans = append(spans, h.spare...)
 		} else if claim := h.Row.Committed; h != pt.hold && h.firmness() == pt.Priority && h.Uncleared() && claim != nil && claim.ClearBy == 0 {
 			spans = append(spans, h.spare...) // It waits for something else, and can evict more if a node fails.
