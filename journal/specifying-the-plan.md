@@ -53,6 +53,12 @@ A failed node now excuses a missed start only if it failed in the last 7 s, or i
 
 Our first form of the third refused to arm while any node was down. The old rule caught that too, at the workflow's second promise, so it showed nothing.
 
+## Prologs, slots and caps
+
+The program has these among ordinary jobs only, since a workflow with a prolog has spares. Its first 30 sites found [bug 5100](bugs/bug-5100-slot-keeps-an-old-lead.md), and 150 agreed after the fix.
+
+The audit had come to take any other user's job under a cap to be ahead. It now bounds the usage of an account's users, and blames a start while a like job surely had the turn. It compares no users of different accounts.
+
 ## Surveys in the simulator
 
 A direct simulation surveys far less often than a real site. We gave it the real cadence, on two days of Harrowgate at a tenth.

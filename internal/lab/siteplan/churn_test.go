@@ -75,10 +75,13 @@ func (w *world) checkNothingStalls(played *record.Record, from float64) {
 
 // Joint starts follow a change only after a moment, so a few starts must differ from the plan of their instant.
 func TestUnderChurnFewStartsDifferFromTheSpecifiedPlan(t *testing.T) {
-	const mostHarmful = 25 // about one in fifty does: see journal/specifying-the-plan.md
+	const mostHarmful = 25 // see journal/specifying-the-plan.md
 	var mu sync.Mutex
 	var starts, promises tally
 	t.Cleanup(func() {
+		if starts.harmful*200 > starts.decisions {
+			t.Error("over one start in 200 did harm, so they do not wait for joint starts to settle")
+		}
 		for what, all := range map[string]tally{"starts": starts, "promises and moves": promises} {
 			t.Logf("of %d %s, %d came too soon, and %d put another off, by %v in all", all.decisions, what, all.differing, all.harmful, all.delay.Round(time.Second))
 			if all.harmful*mostHarmful > all.decisions {

@@ -38,6 +38,9 @@ func (p *Planner) freshenIfDue(now core.Time) {
 	if p.Waiting() == 0 || p.basis().changes == front.basis.changes+f.arrivals || p.Tree.Len() > frontDepth {
 		return
 	}
+	if front.running != nil && now.Sub(front.at) > startsPatience {
+		return // The parent is too slow.
+	}
 	if f.until == 0 && f.startsUntil == 0 {
 		f.unsettled = false
 	}

@@ -54,8 +54,10 @@ func (e *Entry) AllowGrace(grace time.Duration) {
 	}
 }
 
-// SetMargins gives each class's prolog and tail, for the entries that are described from now on.
-func (q *Queue) SetMargins(byClass []Margins) { q.margins = byClass }
+// SetMargins gives each class's prolog and tail, for the reservations, and the entries that are described from now on.
+func (q *Queue) SetMargins(byClass []Margins) {
+	q.margins, q.planner.reservations.unfit = byClass, true
+}
 
 // MarginsFor returns those that an entry would be given now. It may have any of the classes that suit it.
 func (q *Queue) MarginsFor(e *Entry) (m Margins) {
