@@ -13,8 +13,14 @@ A cluster begins with 512 KiB of scripts on their way. That grows to 8 MiB while
 
 **Cost.** A script of 1 MB takes five more round trips, and one that meets a link as it fails is a second later.
 
-**Still open.** An ordinary job's script must cross within the 4 s of its start, and a new session sends it again even after that. At 3 Mbit/s behind relays, scripts of 1 MB still jammed the link. `TestAJobStartsThoughItsScriptTakesFiveSecondsToCross` is expected to fail.
+**What that left.** An ordinary job's script had to cross within the 4 s of its start, and a new session sent it again even after that. At 1 Mbit/s no task ever started, and half of the nodes were down.
 
-We considered sending it ahead in parts, as a hold's is, and did not build that. Parts stay at 2 kB once a round trip takes 10 ms, so 1 MB would take over 5 s on a wide link to a busy leader.
+**The rest of the fix.** A script of over 16 KiB goes ahead in parts, as a hold's does, unless the links are known to carry it in time. They are trusted with 48 KiB at once, or twice what they have carried in 0.4 s.
+Its job has its nodes meanwhile, and is launched once the script is there. So is any such job after a false start. An order whose time has passed leaves its script out.
 
-**Tests:** `TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink` and `TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime`.
+**A second wrong try** sent four at once, in parts that grew by how much longer they took than the quickest. Each learned its quickest behind the others' queue, and 11 nodes were down at 2 Mbit/s.
+So on a narrow link they go one at a time, and the session's window paces them. The other agents' links are then as slow to be suspected as the script's own.
+
+**Cost.** A leader's first large scripts take a few more round trips. Later starts wait while one crosses.
+
+**Tests:** `TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink`, `TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime` and `TestAnArrayRunsThoughEachScriptTakesLongerToCrossThanAStartAllows`.

@@ -23,6 +23,7 @@ const (
 const triesBeforeDetour = 3
 
 // Scripts may only be slow to cross, and copies of them would jam a narrow link. So their way is suspected only once its proof is as old as bulkPatience.
+// Agents share links, so that goes for them all while one has lately been slow.
 const bulkPatience = Timeout * 2 / 3
 
 // A link is what a table knows of one peer, across sessions.
@@ -178,7 +179,7 @@ func (l *link) unanswered(now core.Time) int {
 	switch s := l.session; {
 	case s == nil:
 		return l.hellos
-	case s.out.window.ofAgent && s.out.bytes > cheapBytes && now.Sub(s.proof) < bulkPatience:
+	case s.out.window.ofAgent && (s.out.bytes > cheapBytes || now < l.table.narrowUntil) && now.Sub(s.proof) < bulkPatience:
 		return 0
 	default:
 		return s.retries

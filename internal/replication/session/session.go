@@ -80,6 +80,9 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		s.proof, s.retries = echo, 0
 		s.out.window.path = min(s.out.window.path, sample)
 	}
+	if o := &s.out; o.window.ofAgent && segment.Ack > o.acked && len(o.flight) > 0 && o.flight[0].bytes > cheapBytes && now.Sub(o.flight[0].sentAt)-time.Duration(segment.Held) > quickAck {
+		l.table.narrowUntil = now.Add(Timeout)
+	}
 	s.out.acknowledge(segment.Ack, s.proof, now)
 	if !l.relayed {
 		l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)

@@ -50,6 +50,9 @@ type Config struct {
 // In each batch, its host calls Deliver for each segment, then Expire, then the
 // state machine's Advance, then Flush. Only Deliver, Expire and Withdraw call the handler.
 type Table struct {
+	// narrowUntil is soon after a script was last slow to reach an agent.
+	narrowUntil core.Time
+
 	config Config
 	links  links
 	// expiries has a timer for each open session, and flushes one for each link.

@@ -41,7 +41,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		return
 	}
 	if order = a.withScript(order); order == nil {
-		a.refuse(s, "its script was lost on the node")
+		a.refuse(s, "its script had not reached the node")
 		return
 	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING

@@ -37,12 +37,18 @@ type dispatcher struct {
 	// lookedAt is when all that are listed were last known to be on their way.
 	lookedAt core.Time
 	timer    timers.Timer
+	// crossings are the scripts that are going ahead of their starts.
+	crossings []crossing
+	// carried is the most bytes that have arrived promptly, since any were tardy.
+	carried int
 }
 
 type sentScript struct {
 	run   *fleet.Run
 	bytes int
 	at    core.Time
+	// behind is how many bytes were on their way already.
+	behind int
 }
 
 func (d *dispatcher) limit() int { return firstInFlight + d.leeway }
@@ -55,9 +61,11 @@ func (d *dispatcher) inFlight(now core.Time) int {
 		case !launched(s.run) && took < core.StartDeadline:
 			return false
 		case d.lookedAt.Sub(s.at) > tardyStart:
-			limit -= s.bytes / 2
-		case took < promptStart && d.bytes >= d.limit():
-			limit += s.bytes / 2
+			limit, d.carried = limit-s.bytes/2, 0
+		case took < promptStart:
+			if d.carried = max(d.carried, s.behind+s.bytes); d.bytes >= d.limit() {
+				limit += s.bytes / 2
+			}
 		}
 		return true
 	})
@@ -96,12 +104,19 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 
 func (c *Child) mayDispatch() bool {
 	d := &c.dispatcher
-	return (d.bytes < d.limit() || d.inFlight(c.env.Now()) < d.limit()) && c.fleet.MayName()
+	return (d.bytes < d.limit() || d.inFlight(c.env.Now()) < d.limit()) && c.fleet.MayName() && c.maySendAhead()
 }
 
-// launch reports whether the nodes were there.
+// launch orders a start, or sends its script ahead. It reports false if the nodes are not there, or such a script is not.
 func (c *Child) launch(j *job, take []int32) bool {
+	sent, arrived := c.fleet.SentAhead(j.runID())
+	if sent && !arrived {
+		return false
+	}
 	task, size := c.taskOf(j)
+	if !sent && c.goesAhead(j, size) {
+		return c.sendAhead(j, take, task.Script, size)
+	}
 	launch, now := c.fleet.Launch, c.env.Now()
 	if j.spec.NoRequeue && !c.env.Faultless() {
 		launch = c.fleet.LaunchWarily
@@ -110,8 +125,8 @@ func (c *Child) launch(j *job, take []int32) bool {
 	if err != nil {
 		return false
 	}
-	if d := &c.dispatcher; size > 0 {
-		d.sent, d.bytes = append(d.sent, sentScript{run, size, now}), d.bytes+size
+	if d := &c.dispatcher; size > 0 && !sent {
+		d.sent, d.bytes = append(d.sent, sentScript{run, size, now, d.bytes}), d.bytes+size
 	}
 	j.row.Unseen = 0
 	c.markRunning(j, run, now)

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
@@ -39,7 +37,7 @@ func TestLargeScriptsAreLaunchedAFewAtATimeAndInOrder(t *testing.T) {
 			t.Fatalf("at %g s, %d starts were ordered, want %d", seconds, len(sent), want)
 		}
 	}
-	r.dispatcher.leeway = mostInFlight - firstInFlight
+	r.dispatcher.leeway, r.dispatcher.carried = mostInFlight-firstInFlight, mostInFlight
 	wantOrdered(0, mostInFlight/jobspec.MaxScript)
 	wantOrdered(1, 0)
 	wantOrdered(core.StartDeadline.Seconds(), 16-mostInFlight/jobspec.MaxScript)
@@ -54,7 +52,7 @@ func TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime(t *testing.T) {
 		for now := zero; now < zero.Add(time.Minute); now = now.Add(dispatchPause) {
 			for arrivals.Run(now); d.inFlight(now) < d.limit(); {
 				run := &fleet.Run{}
-				d.sent, freeAt = append(d.sent, sentScript{run, size, now}), max(now, freeAt).Add(core.DurationOf(size/bandwidth))
+				d.sent, freeAt = append(d.sent, sentScript{run, size, now, 0}), max(now, freeAt).Add(core.DurationOf(size/bandwidth))
 				arrivals.Set(&timers.Timer{}, freeAt, func() { run.Status = &wire.RunStatus{Started: 1} })
 			}
 			if late := freeAt.Sub(now); late >= core.StartDeadline {
@@ -65,17 +63,4 @@ func TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime(t *testing.T) {
 			t.Errorf("a wide link is given only %d bytes", d.limit())
 		}
 	}
-}
-
-func TestAJobStartsThoughItsScriptTakesFiveSecondsToCross(t *testing.T) {
-	r, s := newRig(t), spec("ann", 1, 100, 100)
-	s.Pieces[0].Script = &tuttiv1.Script{Text: strings.Repeat("#", jobspec.MaxScript)}
-	coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
-	r.host.Settle(r.Child)
-	order := r.host.Drain()[0].Message.GetToAgent().GetStart()
-	var err error
-	if open := time.Duration(order.GetWindow().GetCloses() - order.GetWindow().GetOpens()); order.GetTask().GetScript() != nil && open < 5*time.Second {
-		err = fmt.Errorf("the script goes in an order that is good for only %v", open)
-	}
-	knownbug.Expect(t, "a link that can hardly carry one script", err)
 }

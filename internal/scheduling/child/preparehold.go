@@ -24,7 +24,7 @@ const renudge = 250 * time.Millisecond
 // A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
 // hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle. Until then one is earmarked.
 const (
-	largeScript = 16 << 10
+	largeScript = fleet.LargeScript
 	sendingTime = 30 * time.Second
 )
 

@@ -18,6 +18,9 @@ import (
 // A large script goes ahead to a node that is likely to run it, so that only a few bytes need follow go. It goes a part at a time,
 // and the parts are as large as the link carries in promptPart. A session repeats what takes longer, and would end in the flood.
 const (
+	// LargeScript is the size in bytes above which one may.
+	LargeScript = 16 << 10
+
 	leastPart  = 2 << 10
 	mostPart   = 256 << 10
 	promptPart = 10 * time.Millisecond
@@ -31,6 +34,8 @@ type parcel struct {
 	key    uint64
 	source *tuttiv1.Script
 	script []byte
+	// leastPart is set if few share the links with it, so that its session can pace it.
+	leastPart int
 	// It is going to an agent for one of its nodes, unless to is nil.
 	to   *peer
 	node int32
@@ -38,6 +43,9 @@ type parcel struct {
 	searchAt core.Time
 	lapse    timers.Timer
 }
+
+// noParcel is even, and so the key of none. An agent refuses an order that names it.
+const noParcel = 2
 
 // newParcel is for a script that has been read from the same encoding, so that cannot fail.
 func newParcel(id RunID, script *tuttiv1.Script) *parcel {
@@ -75,6 +83,20 @@ func (f *Fleet) SendAhead(id RunID, script *tuttiv1.Script, start core.Time) {
 	if node, found := f.strayScripts[c.key]; found {
 		f.address(c, node)
 	}
+}
+
+// SendToBerth has the script of a run that has a berth sent to one of its nodes, for as long as that takes.
+func (f *Fleet) SendToBerth(id RunID, script *tuttiv1.Script) {
+	f.SendAhead(id, script, f.env.Now())
+	f.parcelOf[id].leastPart = mostPart
+	f.timers.Stop(&f.parcelOf[id].lapse)
+	f.berthOf[id].changed()
+}
+
+// SentAhead reports whether a run's script is being sent so, and whether all of it is known to be there.
+func (f *Fleet) SentAhead(id RunID) (sent, arrived bool) {
+	c := f.parcelOf[id]
+	return c != nil, c != nil && c.to != nil && c.to.state == present && !slices.Contains(f.dispatchTo(c.to).waiting, c)
 }
 
 func (f *Fleet) dropParcel(id RunID) {
@@ -115,7 +137,7 @@ func (f *Fleet) sendPart(p *peer) {
 	for ; d.sentAt == 0 && len(d.waiting) > 0; d.waiting = d.waiting[1:] {
 		c := d.waiting[0]
 		if from := d.sent[c.key]; c.to == p && from < len(c.script) {
-			d.sentAt, d.sent[c.key] = f.env.Now(), min(from+d.part, len(c.script))
+			d.sentAt, d.sent[c.key] = f.env.Now(), min(from+max(d.part, c.leastPart), len(c.script))
 			part := &wire.ScriptPart{Key: c.key, Node: c.node, Offset: int64(from), Bytes: c.script[from:d.sent[c.key]]}
 			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_ScriptPart{ScriptPart: part}})
 			return
@@ -163,8 +185,12 @@ func (f *Fleet) hearScripts(p *peer, had []*wire.ScriptPart) {
 	f.sendPart(p)
 }
 
-// lighten leaves out of an order to start a script that its agent has.
+// lighten leaves out of an order to start a script that its agent has, or a large one that it can no longer start.
 func (f *Fleet) lighten(s *share, order *wire.StartShare) *wire.StartShare {
+	if int64(f.env.Now().Add(s.agent.offset)) > order.Window.GetCloses() && proto.Size(order.Task.GetScript()) > LargeScript {
+		order.Task, order.ScriptKey = withoutScript(order.Task), noParcel
+		return order
+	}
 	d, c := f.sending[s.agent], f.parcelOf[s.run.ID]
 	if d == nil || len(d.sent) == 0 || order.Task.GetScript() == nil {
 		return order

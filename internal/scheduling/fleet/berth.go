@@ -80,7 +80,11 @@ func (f *Fleet) CloseBerth(b *Berth) {
 	}
 	delete(f.berths, b.id)
 	delete(f.berthOf, b.run)
-	f.dropParcel(b.run)
+	if r, c := f.runs[b.run], f.parcelOf[b.run]; r != nil && c != nil && !r.decided() {
+		f.timers.Set(&c.lapse, r.deadline(), func() { f.dropParcel(b.run) }) // Its order may have yet to be sent.
+	} else {
+		f.dropParcel(b.run)
+	}
 	if t := f.traces[b.run.Job]; t != nil {
 		f.reviewTraceSoon(t)
 	}
