@@ -20,11 +20,16 @@ import (
 const (
 	// canvassPatience is the longest wait for a scheduler that is not thought to have the job.
 	canvassPatience = 2 * time.Second
-	// One that has let that pass gets one question at a time, and only silentPatience for as long as silentMemory.
-	silentPatience, silentMemory = 200 * time.Millisecond, 30 * time.Second
+	// One that has let that pass gets one question at a time and only silentPatience, for up to silentMemory.
+	// If it has not been seen to fail for silentGap it may be back, so every question gives it that long.
+	silentPatience, silentGap, silentMemory = 200 * time.Millisecond, 500 * time.Millisecond, 30 * time.Second
 )
 
+// A silence is when a scheduler first and last let a question about a key go unanswered.
+type silence struct{ first, last time.Time }
+
 // Canvass is [Client.Recall] on every scheduler that answers soon, and leaves the caller most of its time.
+// One that asks for a pause is not silent, so it is listed among the tried, which must answer.
 // A simulated job does no work that could be done twice, so none is asked about it.
 func (c *Client) Canvass(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
 	if request.Spec.Runtime != nil {
@@ -44,23 +49,30 @@ func (s *scheduler) recall(ctx context.Context, request *tuttiv1.SubmitRequest) 
 }
 
 func (s *scheduler) recallBriefly(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
-	patience := canvassPatience
-	if since := s.silent.Load(); since != nil {
+	patience, was := canvassPatience, s.silent.Load()
+	known := was != nil && time.Since(was.first) < silentMemory
+	if known && time.Since(was.last) >= silentGap {
+		patience = silentGap
+	} else if known {
 		if !s.probed.CompareAndSwap(false, true) {
 			return nil, &Error{Kind: ErrUnavailable, Code: connect.CodeUnavailable, Scheduler: s.name, Message: "it has just been silent"}
 		}
 		defer s.probed.Store(false)
-		if time.Since(*since) < silentMemory {
-			patience = silentPatience
-		}
+		patience = silentPatience
 	}
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	response, err := s.recall(brief, request)
-	if !errors.Is(err, ErrUnavailable) {
+	switch failure, _ := errors.AsType[*Error](err); {
+	case !errors.Is(err, ErrUnavailable):
 		s.silent.Store(nil)
-	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		s.silent.Store(new(time.Now()))
+	case failure.Code == connect.CodeResourceExhausted:
+		s.silent.Store(nil)
+		return &tuttiv1.SubmitResponse{Tried: []string{s.name}}, nil
+	case known:
+		s.silent.CompareAndSwap(was, &silence{was.first, time.Now()})
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		s.silent.Store(&silence{time.Now(), time.Now()})
 	}
 	return response, err
 }

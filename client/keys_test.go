@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/lab/apitest"
 )
 
@@ -93,5 +96,45 @@ func TestABatchGetsInDuringItsRivalsShortPauses(t *testing.T) {
 	defer mu.Unlock()
 	if turnedBack != 1 {
 		t.Errorf("it was turned back %d times", turnedBack)
+	}
+}
+
+func TestNoKeySkipsASchedulerThatIsBackOrOnlyAsksForAPause(t *testing.T) {
+	for name, code := range map[string]connect.Code{"back": connect.CodeUnavailable, "busy": connect.CodeResourceExhausted} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var answers atomic.Bool
+			c, err := client.Open(apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+				switch request, recall := call.Request.(*tuttiv1.SubmitRequest); {
+				case !recall || !request.Recall:
+					return nil, connect.NewError(connect.CodeInvalidArgument, "it was submitted again")
+				case call.Group != 2:
+					return nil, connect.NewError(connect.CodeNotFound, "none")
+				case answers.Load():
+					return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1002}}, nil
+				}
+				call.Header.Set(endpoint.RetryHeader, "0")
+				return nil, connect.NewError(code, "not now")
+			}).Credential)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			specs := make([]*tuttiv1.JobSpec, 50)
+			for i := range specs {
+				specs[i] = &tuttiv1.JobSpec{Key: fmt.Sprint(i), Limit: 60, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}
+			}
+			if name == "back" {
+				c.SubmitBatch(t.Context(), specs)
+				answers.Store(true)
+				time.Sleep(time.Second)
+			}
+			defer time.AfterFunc(2500*time.Millisecond, func() { answers.Store(true) }).Stop()
+			for _, result := range c.SubmitBatch(t.Context(), specs) {
+				if result.Err != nil {
+					t.Fatal(result.Err)
+				}
+			}
+		})
 	}
 }

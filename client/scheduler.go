@@ -47,7 +47,7 @@ type scheduler struct {
 	// dropped is set once the directory no longer has it.
 	dropped atomic.Bool
 	// silent is when it let a question about a key go unanswered, unless it has answered one since.
-	silent atomic.Pointer[time.Time]
+	silent atomic.Pointer[silence]
 	// probed is set while a silent one is being asked again.
 	probed atomic.Bool
 }
