@@ -9,7 +9,7 @@
 **Why it stays.** A scheduler cannot tell a decoy from a job whose owner has changed their mind. Charging for idleness would change what `usage`, `history` and `sacct` mean, and would charge every
 honest wide job. That is a new policy.
 
-**Tried** in @28@, as E28: a cancel charged fair-share for the nodes that were then idle, for the job's whole wait. The decoy still won, since its victim's running job counts for more. Any honest cancel beside idle nodes paid too, and fair-share no longer matched the bills. It was removed.
+**Tried** in 2a2a571e, as E28: a cancel charged fair-share for the nodes that were then idle, for the job's whole wait. The decoy still won, since its victim's running job counts for more. Any honest cancel beside idle nodes paid too, and fair-share no longer matched the bills. It was removed.
 
 **Test.** `TestKnownNodesThatIdleForACancelledJobAreFree` is expected to fail.
 

@@ -8,6 +8,6 @@
 
 **Fix.** None. A gap in the ids proves nothing, since a restore leaves such gaps, and a lost drain or window leaves none at all. So the folder equals a sound one that never had the row. The sound one must open, and the other must not.
 
-**Tried** in @16@: such a folder waited for `--trust-disk`. A sound one then never served, though old sites must open whole, and the admin has no more to go on than the replica. It was removed.
+**Tried** in 2ab054a1: such a folder waited for `--trust-disk`. A sound one then never served, though old sites must open whole, and the admin has no more to go on than the replica. It was removed.
 
 **Test.** `TestKnownALoneFolderOfTheFirstFormatLosesARowThatItsLogLacks` is expected to fail.

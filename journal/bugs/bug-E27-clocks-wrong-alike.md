@@ -8,6 +8,6 @@
 
 **Fix.** None. Clocks that are an hour fast after a short cut read the same as right ones after a cut an hour longer. The first site must wait for an admin, and the second must return by itself. [The version that always waited](../vouching-for-clocks.md#with-no-time-server) left every such site dead after each cut.
 
-**Tried** in @27@: only an outage of under 5 s was believed. A site with right clocks and no time server then stayed down after a power cut, and `TestASiteWithNoTimeServerComesBackUnaidedIfMostClocksAgree` failed. It was removed.
+**Tried** in 1216d08b: only an outage of under 5 s was believed. A site with right clocks and no time server then stayed down after a power cut, and `TestASiteWithNoTimeServerComesBackUnaidedIfMostClocksAgree` failed. It was removed.
 
 **Test.** `TestKnownClocksThatAreWrongAlikeAreBelieved` is expected to fail.

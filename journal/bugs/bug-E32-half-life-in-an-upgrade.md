@@ -8,6 +8,6 @@
 
 **Fix.** None. The old value is on no disk, so the folder equals that of a site which always had the new one. The file's date proves nothing, since any copy or other edit changes it.
 
-**Tried** in @32@: such usage was refused until the roster named the old half-life. That is every plain upgrade from those formats, and the test of the stored sites did not end in the 70 s that we gave it. It was removed.
+**Tried** in b9c9189f: such usage was refused until the roster named the old half-life. That is every plain upgrade from those formats, and the test of the stored sites did not end in the 70 s that we gave it. It was removed.
 
 **Test.** `TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Still open.** On separate machines the credential works until the first agent has connected, and a site of Slurm clusters has no agent. Replicas that have heard no survivor hold exactly what they would if nobody had been revoked.
 
-**Tried** in @55@: a whole restore was refused with no process's folder to read. That stops the known test, and with it the documented restore from `authority.pem` alone. On separate machines the folders are there but stale, so it would stop nothing. It was removed.
+**Tried** in c48e0cd8: a whole restore was refused with no process's folder to read. That stops the known test, and with it the documented restore from `authority.pem` alone. On separate machines the folders are there but stale, so it would stop nothing. It was removed.
 
 **Test.** `TestAgentsKeepARevocationThatEveryReplicaHasLost`. `TestKnownARestoreForgetsARevocationThatNoProcessInReachHas` is expected to fail.

@@ -186,6 +186,10 @@ func (l *letting) earliest(pt *part, s *slot, from int64) Span {
 	if pt.hold == nil {
 		l.line = line
 	}
+	return l.earliestOn(line, pt, s, from)
+}
+
+func (l *letting) earliestOn(line *plan.Timeline, pt *part, s *slot, from int64) Span {
 	first, last := max(l.now, pt.NotBefore, from), s.Until-pt.Length
 	at, ok := line.Earliest(pt.Needs, first, last, pt.Length)
 	if !ok || first > last {
@@ -272,11 +276,36 @@ func (l *letting) reserve(pt *part, first int, wanted map[*slot]int) {
 	} else if from == plan.Never {
 		from = 0
 	}
-	if room, i := l.firstRoom(pt, from-pt.Lead()); room.Take != nil {
+	room, i := l.firstRoom(pt, from-pt.Lead())
+	hoped := l.roomWithAbsent(pt, &l.slots[first], from-pt.Lead())
+	if room.Take != nil {
 		if l.keep(room); i > first {
 			wanted[&l.slots[i]]++
 		}
 	}
+	if hoped.Take != nil && (room.Take == nil || hoped.From < room.From) {
+		for _, more := range hoped.beyond(room) {
+			l.keep(clipToFree(l.line, more)...)
+		}
+	}
+}
+
+// roomWithAbsent follows earliest for a tenant with no hold. It returns the room that it would have in a short slot, if the absent nodes came back.
+func (l *letting) roomWithAbsent(pt *part, s *slot, from int64) Span {
+	if s.lacks <= 0 || l.absences.absent == nil {
+		return Span{}
+	}
+	line, lacks := l.line.Clone(), s.lacks
+	for _, need := range l.asked.Needs {
+		for _, class := range need.Classes {
+			back := min(lacks, l.absences.absent[class])
+			if lots := l.LotsFor(plan.Need{Classes: []int32{class}}); len(lots) > 0 {
+				line.Add(lots[0], s.From, s.Until, back)
+				lacks -= back
+			}
+		}
+	}
+	return l.earliestOn(line, pt, s, from)
 }
 
 // firstRoom is earliest for any slot, and returns that too.

@@ -2,12 +2,13 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"tutti/internal/scheduling/plan"
 )
 
 // Some room is undecided: a workflow may be about to take it, or may never. That is a start that has been offered or quoted,
-// a move, a fallback, a presumed part, and a joint start that is not known or has not settled. To reserve it would push
+// a move, a fallback, a presumed part, a reservation that is not yet granted, and a joint start that is not known or has not settled. To reserve it would push
 // higher jobs back, and a lower one might then seem to fit before them. A start is for good.
 //
 // So the pass that starts jobs has none of it in its line. It only vetoes a start that would take that room. The job
@@ -255,13 +256,18 @@ func (p *Planner) heldRoom(now int64, yield func(spans []Span, decided bool)) {
 	}
 }
 
-// liftUndecided follows beginPlan. It takes the holds' undecided room off the line, and returns it.
+// liftUndecided follows beginPlan. It takes the undecided room of holds and reservations off the line, and returns it.
 func (s *sweep) liftUndecided(p *Planner) (lifted []Span) {
 	p.heldRoom(s.now, func(spans []Span, decided bool) {
 		if !decided {
 			lifted = append(lifted, spans...)
 		}
 	})
+	for i, r := range p.reservations.list {
+		if !r.Spec.Granted {
+			lifted = slices.Concat(lifted, idleOf(p.reservations.list[i:i+1]), r.beyond)
+		}
+	}
 	swap(&s.line.Timeline, lifted, nil)
 	for i := range s.obstacles {
 		switch o := &s.obstacles[i]; {
