@@ -43,7 +43,7 @@ func TestATenantKeepsItsOtherNodesWhileOneIsAbsent(t *testing.T) {
 func TestAnUrgentJobKeepsItsOtherNodesWhileOneIsAbsent(t *testing.T) {
 	for name, drained := range map[string]float64{"before it comes": 5, "once it is promised": 20} {
 		t.Run(name, func(t *testing.T) {
-			s := onShift(t, sim.Options{})
+			s := onShift(t, sim.Options{Full: true})
 			s.send(0, limited(30*hour, preemptible("victim", 10, on("a", 4))))
 			s.send(1, job("short", "zed", 10*minute, on("a", 1)))
 			s.send(10, hurried("urgent", on("a", 8)))
