@@ -114,6 +114,9 @@ func divide(e *Entry, absent []int32) (d loan) {
 	return d
 }
 
+// mayClearAbsent reports whether an entry counts even on draining nodes, since their runs may be its victims.
+func (e *Entry) mayClearAbsent() bool { return e.part != nil && e.part.spec.Evicts }
+
 // offers returns the loans that an entry might start with in [first, last], beside other nodes.
 func (s *sweep) offers(e *Entry, first, last int64) (list []loan) {
 	if !s.loans.serve(e.family) {
@@ -124,7 +127,7 @@ func (s *sweep) offers(e *Entry, first, last int64) (list []loan) {
 		if d.absent == nil || d.others == nil {
 			continue
 		}
-		if _, free := s.loans.free.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); free {
+		if _, free := s.loans.free.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); free || e.mayClearAbsent() {
 			list = append(list, d)
 		}
 	}
@@ -145,7 +148,10 @@ func (s *sweep) bestOf(offers []loan, e *Entry, first, last int64) (start int64,
 // earliestWith returns an entry's first start in [first, last] with a loan, or NoRoom.
 func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
 	for first = max(first, s.now+soonest); ; {
-		at, ok := s.loans.free.Find(d.absent, first, last, e.Length)
+		at, ok := first, first <= last
+		if !e.mayClearAbsent() {
+			at, ok = s.loans.free.Find(d.absent, first, last, e.Length)
+		}
 		if ok {
 			first, ok = s.line.Earliest(d.others, at, last, e.Length)
 		}
@@ -180,8 +186,9 @@ func (s *sweep) borrow(e *Entry, clout, first, last int64, reserved Span) []Span
 	if hoped.Take == nil {
 		return nil
 	}
-	lent, _ := s.loans.free.Take(d.absent, hoped.From, e.Length, nil)
-	s.loans.free.Reserve(hoped.From, hoped.Until, lent)
+	if lent, free := s.loans.free.Take(d.absent, hoped.From, e.Length, nil); free {
+		s.loans.free.Reserve(hoped.From, hoped.Until, lent)
+	}
 	return append(more, s.reserveSlip(e, hoped, s.loans.until, reserved)...)
 }
 
