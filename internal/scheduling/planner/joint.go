@@ -89,16 +89,20 @@ func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 	switch {
 	case reserved.Take != nil:
 		reserved.reserve(&s.line.Timeline)
-		return reserved, nil
+		return reserved, s.borrowOverVictims(w, s.limit(), reserved)
 	case s.isShort(w):
 		return Span{}, s.keepWhatIsLeft(w.Entry)
+	case w.part != nil && w.part.spec.Booked && !s.line.Fits(w.Needs, max(s.now, w.NotBefore), w.Length):
+		return Span{From: s.earliest(w.Entry, w.from, s.limit())}, nil // It will be refused, and told of that room.
+	case s.mayEvict(w):
+		more = s.borrowOverVictims(w, s.limit(), Span{})
 	}
 	reserved = s.spanAt(w.Entry, s.earliest(w.Entry, w.from, s.limit()))
 	if w.part != nil {
 		s.asSurveyed(&reserved)
 	}
 	reserved.reserve(&s.line.Timeline)
-	more = s.borrow(w.Entry, w.clout, max(w.from, w.NotBefore), s.limit(), reserved)
+	more = append(more, s.borrow(w.Entry, w.clout, max(w.from, w.NotBefore), s.limit(), reserved)...)
 	if reserved.Take != nil && w.slipsUntil > reserved.From {
 		more = append(more, s.reserveSlip(w.Entry, reserved, w.slipsUntil)...)
 	}

@@ -203,6 +203,9 @@ func (p *pass) keepOverLower(w waiter, own ...Span) bool {
 	if joint.Take != nil {
 		p.keep(p.reserveIfSure(w.Entry, joint.beyond(own...)...))
 	}
+	if own == nil {
+		p.keep(p.borrowOverVictims(w, p.lastStart(w.family), joint))
+	}
 	return joint.Take != nil
 }
 
