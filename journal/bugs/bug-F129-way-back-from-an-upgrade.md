@@ -10,4 +10,4 @@
 
 `down` could hide its records from those releases. But they delete a record that they cannot find the head of, so one run by mistake would lose a verdict.
 
-**Test.** `TestAnEndedScriptOfALaterVersionNeedsNoStopping`.
+**Test.** `TestAnEndedScriptOfALaterVersionNeedsNoStopping`. `TestKnownAStoppedScriptLeavesARecordThatTheFifthVersionRefuses` is expected to fail.
