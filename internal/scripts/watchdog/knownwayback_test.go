@@ -14,7 +14,7 @@ func TestKnownAStoppedScriptLeavesARecordThatTheFifthVersionRefuses(t *testing.T
 	const fifthVersions = 1
 	dir := t.TempDir()
 	f := folder(filepath.Join(dir, "0000000000000007"))
-	spec := &rows.WatchdogSpec{Version: formatVersion, Order: &wire.StartShare{Share: 7, Task: &wire.Task{}, Window: &wire.Window{}}}
+	spec := &rows.WatchdogSpec{Version: formatVersion, Scratch: t.TempDir(), Order: &wire.StartShare{Share: 7, Task: &wire.Task{}, Window: &wire.Window{}}}
 	if err := errors.Join(f.create(spec), StopAll(dir)); err != nil {
 		t.Fatal(err)
 	}
