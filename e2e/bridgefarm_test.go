@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"syscall"
 	"testing"
 	"time"
 )
@@ -41,4 +42,26 @@ until [ -e now ]; do sleep 0.1; done; kill $$`, "true")
 	time.Sleep(15 * time.Second) // The lease comes to cover the grace.
 	s.touch("now")
 	s.wantSaves(3)
+}
+
+func TestBridgeSignalsTheTasksOfAStepThatWasBeingLaunchedAtTheCancel(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(`trap 'srun --overlap -N1 -n1 sh -c "sleep 4; echo trap >> saved" &' TERM
+echo > up; until [ -e now ]; do sleep 0.1; done
+srun --relative=1 -N1 -n1 sh -c 'sleep 10; touch unwarned' &
+sleep 1; echo > launching
+until wait; do :; done`, "true")
+	spec.Grace = new(30.0)
+	id := s.submit(spec).Id
+	s.read("up")
+	time.Sleep(15 * time.Second) // The lease comes to cover the grace.
+	s.signal("ash2", syscall.SIGSTOP)
+	s.touch("now")
+	s.read("launching")
+	must(s.client.Cancel(s.ctx, id))(t)
+	time.Sleep(2 * time.Second)
+	s.signal("ash2", syscall.SIGCONT)
+	if s.wantSaves(1); s.exists("unwarned") {
+		t.Error("its task had no SIGTERM")
+	}
 }

@@ -8,4 +8,6 @@
 
 **Fix.** Only an `srun` that has a step is spared and shielded. It forks a helper once it has one, so the watchdog can tell with no controller. Any other gets the SIGTERM, and withdraws its request.
 
-**Test.** `TestBridgeLetsNoWaitingSrunStartAfterACancel`, on real Slurm.
+A step that was being launched still missed its signal. So the pilot now asks Slurm for the steps whose `srun`s are older than the stop, and the guards signal those as they appear.
+
+**Tests.** `TestBridgeLetsNoWaitingSrunStartAfterACancel` and `TestBridgeSignalsTheTasksOfAStepThatWasBeingLaunchedAtTheCancel`, on real Slurm.

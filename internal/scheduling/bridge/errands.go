@@ -139,7 +139,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		wanted[p.key()] = h.row.Phase == launched || p.job() == c.view.jobs[p.key()]
 		switch j := p.job(); {
 		case j == nil && h.row.Phase == launched:
-			errands = append(errands, submit(c.book.pilot(p), func(err error) { p.failure = err }, busyPeriod))
+			errands = append(errands, submit(c.book.pilot(p), p.submitted, busyPeriod))
 		case j != nil && j.State == Running:
 			errands = append(errands, p.adjustLimit(j)...)
 		}

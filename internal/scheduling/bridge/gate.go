@@ -77,8 +77,11 @@ func (b *book) troubleAtGate(h *hold) trouble {
 			t.node = j.First
 		}
 		switch {
-		case p.row.Ending != nil && p.row.Ending.Detail != "":
-			t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && b.view.Prologs > 0 && p.row.Retries == 0
+		case p.row.Ending.GetDetail() != "" && b.viewed <= p.scansBefore && !b.reached(h, h.start().Add(-leastLeadTime)):
+			continue // The next scan may show that a crash of Slurm has lost its job.
+		case p.row.Ending.GetDetail() != "":
+			lost := j == nil || p.submissions > 1
+			t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && (lost || b.view.Prologs > 0) && p.row.Retries == 0
 		case b.hangs(p):
 			t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
 		case j == nil || j.State != Over && j.Verdict == 0:

@@ -115,3 +115,17 @@ func TestAProbeGivesWayToItsOwnersPilot(t *testing.T) {
 	r.until(20)
 	r.wantDone("reserve 1000-1-1 n[0-1] from 0, submit 1000-1-1-0")
 }
+
+func TestAPilotThatGivesUpSinceACrashHasLostItsJobCostsNoStart(t *testing.T) {
+	f := atGate(t)
+	f.slurm.away = true
+	f.endScript(wire.Outcome_OUTCOME_NOT_STARTED, 0)
+	f.call.Share.Detail = "its guards ended"
+	f.pass(1)
+	f.slurm.away, f.silent, f.slurm.state.Jobs = false, true, nil
+	f.slurm.did = nil
+	if f.pass(3); f.lostStart() != nil {
+		t.Fatal(f.lostStart())
+	}
+	f.wantDone("submit 1000-1-1-0r")
+}

@@ -19,7 +19,7 @@ func (r *rig) lostStart() error {
 func TestAPromiseOutlastsAStepInItsHomesTime(t *testing.T) {
 	r := newRig(t, running(1, 600, 0, 1, 2, 3))
 	r.commit(guestOf(1000), 685)
-	r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Revision: 1, Start: int64(at(688))}}})
+	r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Revision: 1, Start: int64(at(700))}}})
 	knownbug.Expect(t, "E86", r.lostStart())
 }
 

@@ -50,8 +50,9 @@ type piece struct {
 	timed   bool
 	// unstagedAt is the count of scans when its stage-in was first known to have failed, or zero.
 	unstagedAt uint64
-	// failure is what came of the last try at submitting it.
-	failure error
+	// failure is what came of the last try at submitting it, and submissions counts the tries that Slurm took.
+	failure     error
+	submissions int
 }
 
 func (b *book) followPieces(h *hold) {
@@ -77,6 +78,12 @@ func (b *book) drop(p *piece) {
 	p.chargeStageIn()
 	p.answer(&wire.PilotOrders{Dismissed: true})
 	delete(b.pilots, p.row.Token)
+}
+
+func (p *piece) submitted(err error) {
+	if p.failure = err; err == nil {
+		p.submissions++
+	}
 }
 
 func (p *piece) task() *wire.Task { return p.hold.row.Tasks[p.index] }

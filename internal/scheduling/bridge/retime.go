@@ -27,7 +27,7 @@ func (b *book) Retime(m *wire.Retime) {
 	}
 	claim := h.row.Committed
 	retimed := claim.Retimed + m.Start - claim.Start
-	if why := uplink.Jumped(time.Duration(retimed), b.env.Now().Sub(core.Time(claim.Placed))); why != "" {
+	if why := uplink.Jumped(time.Duration(retimed), b.env.Now().Sub(core.Time(claim.Placed))); why != "" && time.Duration(retimed).Abs() > driftOf(h.row.Part) {
 		b.giveUp(h, why)
 		return
 	}

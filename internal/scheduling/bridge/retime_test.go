@@ -71,3 +71,14 @@ func TestOnePartnerLeavesHoldsForTheOthers(t *testing.T) {
 		t.Errorf("the partners have %v", held)
 	}
 }
+
+func TestAStepThatItsReservationHasRoomForKeepsAPromise(t *testing.T) {
+	for _, start := range []float64{677, 693} {
+		r := newRig(t, running(1, 600, 0, 1, 2, 3))
+		r.commit(guestOf(1000), 685)
+		r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Revision: 1, Start: int64(at(start))}}})
+		if r.until(30); r.lostStart() != nil || r.report().Start != int64(at(start)) {
+			t.Errorf("it says %v", r.report())
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -29,7 +28,7 @@ func guard(dir string) error {
 	defer voice.close()
 	voice.say(hereWord, 0)
 	var mark core.Time
-	v := newVigil()
+	v, late, naps := newVigil(), lateSteps{}, time.Tick(guardNap)
 	deadline, graceEnds, grace := core.Never, core.Never, core.KillGrace
 	heed := func() {
 		graceEnds = min(graceEnds, watchdog.Now().Add(grace))
@@ -42,7 +41,8 @@ func guard(dir string) error {
 			break
 		}
 		select {
-		case <-time.After(guardNap):
+		case <-naps:
+			late.catchUp(node)
 		case <-ending:
 			heed()
 		case line, open := <-v.orders:
@@ -56,7 +56,9 @@ func guard(dir string) error {
 			case !open || word == sweepWord:
 				deadline = 0
 			case word == signalWord:
-				_, _ = signalTasks(node, syscall.Signal(number)) // Only the lease depends on the guard.
+				late.signal(node, syscall.Signal(number))
+			case word == earlierWord:
+				late.expect(int(number))
 			case word == graceWord:
 				grace = time.Duration(number)
 			case word == stayWord:
@@ -91,14 +93,14 @@ func guard(dir string) error {
 
 func emptyNode(node string) error {
 	for ; ; time.Sleep(guardNap / 10) {
-		if found, err := signalTasks(node, syscall.SIGKILL); !found {
+		if found, err := signalTasks(node, syscall.SIGKILL, func(int) bool { return true }); !found {
 			return err
 		}
 	}
 }
 
-// signalTasks signals the processes of the job's numbered steps but this one, and reports whether there were any.
-func signalTasks(node string, signal syscall.Signal) (found bool, err error) {
+// signalTasks signals the processes of some of the job's numbered steps, never this one, and reports whether there were any.
+func signalTasks(node string, signal syscall.Signal, picks func(step int) bool) (found bool, err error) {
 	// It asks only the node's own step daemons. It also fails if one of those has just ended.
 	output, err := query(context.Background(), os.Getenv(commandsName), "scontrol", "listpids", os.Getenv("SLURM_JOB_ID"), node)
 	if len(output) == 0 {
@@ -106,7 +108,7 @@ func signalTasks(node string, signal syscall.Signal) (found bool, err error) {
 	}
 	for line := range strings.Lines(string(output)) {
 		var pid, job, step int
-		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && strconv.Itoa(step) != os.Getenv("SLURM_STEP_ID") {
+		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && !isOwnStep(step) && picks(step) {
 			found = syscall.Kill(pid, signal) == nil || found
 		}
 	}

@@ -31,6 +31,8 @@ const (
 	sweepWord = "sweep"
 	// signalWord has it send the tasks a signal. It has no answer.
 	signalWord = "signal"
+	// earlierWord names a step that is to have the last SIGTERM, though it may have had no task then. Nor has it an answer.
+	earlierWord = "earlier"
 	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout.
 	beatWord = "beat"
 	// steadyWord says that the lease has grown, so that the first vigil is over. It has no answer.

@@ -61,6 +61,7 @@ func (s *guardedScripts) stopTasks() {
 	terminate := func() {
 		if !s.signalled && !s.guards.toldHere() {
 			s.guards.order(signalWord, int64(syscall.SIGTERM))
+			s.nameEarlierSteps()
 		}
 	}
 	if s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !s.state.Killed {

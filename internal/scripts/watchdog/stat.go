@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/scripts/step"
 )
 
@@ -43,6 +44,12 @@ func statOf(pid int) (stat, error) {
 	return stat{
 		pid: pid, state: fields[0], parent: number(1), group: number(2), session: number(3), threads: number(17), start: uint64(number(19)),
 	}, nil
+}
+
+// BeganBefore reports whether a process is there, and was at some time.
+func BeganBefore(pid int, at core.Time) bool {
+	p, err := statOf(pid)
+	return err == nil && p.start < uint64(time.Duration(at)/clockTick)
 }
 
 // dead reports whether a process only waits to be reaped. Its first thread can end before the others.

@@ -74,14 +74,12 @@ func (c *Client) Submit(s bridge.Submission) error {
 	}
 	if s.Ticket == nil {
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
-		err = c.checkAdmission(config, s.Label, cmd)
-	} else {
-		err = c.makePilot(&cmd, s)
+		if err = c.checkAdmission(config, s.Label, cmd); err == nil {
+			_, err = c.submit(cmd)
+		}
+	} else if err = c.makePilot(&cmd, s); err == nil {
+		err = c.submitPilot(cmd)
 	}
-	if err != nil {
-		return err
-	}
-	_, err = c.submit(cmd)
 	// Slurm checks any other limit against the job alone.
 	if !errors.Is(err, bridge.ErrTooManyJobs) && (isFinal(err) || says(err, passesLimit)) {
 		return bridge.Refusal(err.Error())

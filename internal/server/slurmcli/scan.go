@@ -67,6 +67,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return nil, err
 	}
 	c.markNamesakes(jobs, known)
+	c.noteNumbers(jobs)
 	s := &bridge.Scan{Settings: config.Settings, Partial: partial, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
 	s.Leaves, nodes = config.leaves, config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))

@@ -51,7 +51,8 @@ type Client struct {
 
 	mu sync.Mutex
 	// config is the last that was read, or nil.
-	config *config
+	config  *config
+	numbers numbers
 	// last is the last scan, or nil.
 	last *bridge.Scan
 	// pulse is the job that KeepAlive keeps, or nil. It has done so since pulseAt, and last called for a reaper at reaperAt.
