@@ -153,7 +153,9 @@ func TestACommandAwaitsAProcessThatAnInterruptedOneHadJustSpawned(t *testing.T) 
 	}()
 	pid := strings.TrimSpace(s.read("begun"))
 	interrupt()
-	<-restarted
+	if <-restarted == nil {
+		t.Fatal("the restart was not interrupted")
+	}
 	sh.run(0, "down")
 	s.eventually("the late process to have been stopped too", func() bool {
 		_, err := os.Stat(filepath.Join("/proc", pid))

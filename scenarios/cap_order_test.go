@@ -183,3 +183,16 @@ func TestKnownAHoldKeepsItsCapFromAHigherWorkflow(t *testing.T) {
 	s.RunUntil(40)
 	knownbug.Expect(t, "T19-1", errorIf(s.get("higher").Summary.State == waiting, "the higher workflow waits beside idle nodes"))
 }
+
+func TestARangeTakesWhatItsCapHasLeft(t *testing.T) {
+	for busy, want := range map[int32]string{1: "a:3", 3: "a:1"} {
+		t.Run(want, func(t *testing.T) {
+			s := withGPUs(t, 8, 1, "max_nodes = 4")
+			s.send(0, job("busy", "bea", hour, on("a", busy)))
+			s.send(1, job("range", "bea", hour, upTo(on("a", 1), 4)))
+			if got := s.wantAt(10, "range", running).Where; got != want {
+				t.Errorf("it runs on %s", got)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
@@ -15,6 +16,10 @@ import (
 
 // onShift has clusters of 8 nodes, and accounts with rights to 10 and 1.5 urgent node-hours.
 func onShift(t *testing.T, options sim.Options, backlog ...*trace.Line) *stage {
+	return stageOf(t, shiftSite(t), options, backlog...)
+}
+
+func shiftSite(t *testing.T) *site.Site {
 	t.Parallel()
 	text := "name = 'shift'\n[[account]]\nname = 'shift'\nusers = ['hal']\nurgent_node_hours = 10\n[[account]]\nname = 'small'\nurgent_node_hours = 1.5\n"
 	for _, name := range groups[1:] {
@@ -24,7 +29,7 @@ func onShift(t *testing.T, options sim.Options, backlog ...*trace.Line) *stage {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return stageOf(t, config, options, backlog...)
+	return config
 }
 
 func preemptible(id string, grace float64, pieces ...trace.Piece) *trace.Line {
@@ -379,4 +384,15 @@ func TestTheAuditKnowsAVictimThatRunsAgainAtOnce(t *testing.T) {
 	s.send(45, u)
 	s.send(54.7, job("other", "ann", 1, on("a", 1)))
 	s.finish(1020).wantCompleted("other")
+}
+
+func TestAVictimIsToldInTimeThoughMaxGraceHasBeenLowered(t *testing.T) {
+	config := shiftSite(t)
+	s := stageOf(t, config, sim.Options{})
+	s.send(0, preemptible("victim", 100, on("a", 8)))
+	s.send(0, job("busy", "ann", 300, on("b", 8)))
+	s.RunUntil(5)
+	config.Policy.MaxGrace = 10 * time.Second
+	s.send(10, hurried("urgent", on("a", 8), on("b", 8)))
+	s.finish(3*hour).wantStart("urgent", 300, 315)
 }

@@ -44,7 +44,7 @@ func (h *history) checkNamed(v *Verdict, j *job, expired map[*job]float64) {
 	if !j.acknowledged() || j.submit.Singleton != "" || len(j.attempts) == 0 {
 		return
 	}
-	until := min(j.attempts[0].firstStart, j.cancelSent())
+	until := min(j.attempts[0].firstStart, j.cancelSent(), h.parentForgot(j.ownScheduler()[0], j.sent(), j.submit.Replied))
 	for _, u := range j.updates {
 		if u.After != nil || u.Settle != "" {
 			until = min(until, u.Sent)

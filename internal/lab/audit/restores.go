@@ -41,6 +41,17 @@ func (h *history) revived(j *job, after float64) bool {
 	return j.final == record.Unknown && h.voidedByRestore(after, never, j.ownScheduler())
 }
 
+// attemptsKnownAt leaves out those that an admin asked for, after a restore had forgotten that the job was complete by then.
+func (h *history) attemptsKnownAt(j *job, at float64) []*attempt {
+	for i := 1; i < len(j.attempts); i++ {
+		last, next := j.attempts[i-1], j.attempts[i]
+		if last.completed() && h.forgot(j.ownScheduler()[0], last, next.firstStart) && last.lastEnd <= at+blur {
+			return j.attempts[:i]
+		}
+	}
+	return j.attempts
+}
+
 // ownScheduler returns the group that keeps the job, if that is known.
 func (j *job) ownScheduler() []string {
 	if j.workflow {

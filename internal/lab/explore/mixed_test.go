@@ -26,6 +26,7 @@ func TestSoundRunsRaiseNoAlarm(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"a node's silence is carried on by a wider one":         156500224558081537,
 		"a cluster has heard of an end that its parent forgets": 163536961469224246,
+		"an urgent job awaits the end of a window":              7881299347907555,
 		"a fallback keeps its room under a cap":                 148900262679944223,
 		"a start is promised for just after the stop":           20270596437564777,
 		"a job is staging in at the stop":                       64462168317231187,

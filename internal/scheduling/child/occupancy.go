@@ -203,6 +203,7 @@ func (y *occupancy) remove(o *occupant) {
 
 func (y *occupancy) count(o *occupant, sign int32) {
 	if o.changed != nil && o.run.Preemptible() {
+		y.planner.NoteGrace(o.run.Grace())
 		y.planner.CountPreemptible(o.take, int64(o.until), sign)
 	}
 	if planner.Total(o.take) < o.nodes {

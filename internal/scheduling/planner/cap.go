@@ -59,6 +59,8 @@ type seat struct {
 	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
 	held bool
 	over *quota
+	// spare is what each quota had left after its turn, if it has a range of nodes.
+	spare []int
 	// inVainFrom is zero unless it has passed, and its workflow has had no joint start since then.
 	inVainFrom int64
 }
@@ -177,7 +179,9 @@ func (q *Queue) seat(e *Entry) {
 	}
 	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: int64(e.Submitted), held: e.Held}
 	if e.seat, s.late = s, !e.Held && q.lateUntil(e) != 0; pt != nil {
-		s.nodes += int(Total(pt.extras()))
+		if s.held {
+			s.nodes += int(Total(pt.extras()))
+		}
 		if shared := pt.spec.Order; shared != nil {
 			s.priority, s.since, s.tieBreak = min(s.priority, shared.MostPriority), int64(shared.Since), shared.TieBreak
 		}

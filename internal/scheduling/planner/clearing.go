@@ -25,6 +25,13 @@ type clearing struct {
 	timer timers.Timer
 	// resume is the place in parts at which a long batch stopped.
 	resume int
+	// longestGrace is that of any run so far. The site's limit may have been lowered since.
+	longestGrace time.Duration
+}
+
+// NoteGrace takes that of a preemptible run.
+func (p *Planner) NoteGrace(grace time.Duration) {
+	p.clearing.longestGrace = max(p.clearing.longestGrace, grace)
 }
 
 // LetEvict takes the parent's word that every cluster has committed a revision of a hold. The caller saves it.
@@ -104,7 +111,7 @@ func (p *Planner) ClearHolds(now core.Time) {
 func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	claim, held := h.Row.Committed, h.Committed()
 	own := gap{line: p.base, needs: exactly(held.Take), from: max(now, min(held.From, cmp.Or(claim.ClearBy, held.From))), until: held.Until}
-	if wait = time.Duration(own.from-now) - p.policy.MaxGrace - p.LongestTail() - 2*tellingTime; wait > 0 {
+	if wait = time.Duration(own.from-now) - max(p.policy.MaxGrace, p.clearing.longestGrace) - p.LongestTail() - 2*tellingTime; wait > 0 {
 		return wait
 	}
 	take := p.takeWithoutVictims(h, own)

@@ -15,8 +15,12 @@ const mostSizings = 1 << 14
 // growth returns how far a part's ranges can grow, for starts in [first, last]. It is nil if the steps of its room say that.
 func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []plan.Growth) {
 	line, extras := &p.line.Timeline, pt.extras()
+	capped := pt.mostExtra.Load() == Total(extras)
 	if !p.lifted.any() {
-		return line.Growth(pt.Needs, extras, first, last, pt.Length)
+		steps = line.Growth(pt.Needs, extras, first, last, pt.Length)
+		if steps != nil || !capped { // The room says nothing of a cap.
+			return steps
+		}
 	}
 	changes, lifted := []int64{first}, slices.Concat(p.lifted.spans, p.lifted.victims.spans)
 	for _, s := range lifted {
@@ -44,6 +48,9 @@ func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []pl
 		}
 		swap(line, spansOf(way), nil)
 		more := line.GrowthAt(pt.Needs, extras, at, pt.Length)
+		if capped {
+			lesser(more, extras)
+		}
 		swap(line, nil, spansOf(way))
 		if len(steps) == 0 || !slices.Equal(steps[len(steps)-1].Nodes, more) {
 			steps = append(steps, plan.Growth{From: at, Nodes: more})

@@ -298,6 +298,14 @@ func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	early := int64(now) < held.From
+	if h.Row.Part.Evicts { // It may have been given nodes that come a moment late, as a window ends.
+		idle = slices.Clone(idle)
+		for lot := range idle {
+			if !p.Open(lot, int64(now)+1) {
+				idle[lot] = 0
+			}
+		}
+	}
 	if h.Uncleared() || !plan.Enough(needs, idle) || p.RobsAnother(h, h.spans, int64(now)) || early && !p.hasRoomBefore(h, int64(now)) {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -90,6 +91,8 @@ type part struct {
 	timer timers.Timer
 	// lapse takes a booked part out of the queue once its start has passed.
 	lapse *timers.Timer
+	// mostExtra is how many nodes its caps leave for its ranges, or nil if it has none. Any goroutine may read it.
+	mostExtra *atomic.Int32
 	// asHeld is what it held, if it has lost a hold. It never changes.
 	asHeld []plan.Need
 	// session is the parent's session that last mentioned the part.
@@ -141,6 +144,10 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	if padding := p.paddingFor(pt); padding > 0 {
 		pt.Pad(padding)
 		p.keepPadding(pt)
+	}
+	if Total(pt.extras()) > 0 {
+		pt.mostExtra = &atomic.Int32{}
+		pt.mostExtra.Store(math.MaxInt32)
 	}
 	pt.AllowGrace(time.Duration(spec.Grace))
 	p.Own(&pt.Entry, spec.Account, spec.User)
