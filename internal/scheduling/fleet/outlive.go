@@ -45,9 +45,6 @@ func (f *Fleet) fenceFor(task *wire.Task) time.Duration {
 	if jobspec.Outlives(task.OnNodeLoss) {
 		return min(f.fence(), max(f.nodeTimeout, oldestRenewal)+renewalGap)
 	}
-	if task.NoRequeue {
-		return f.fence() + time.Duration(task.Limit)
-	}
 	return f.fence()
 }
 
