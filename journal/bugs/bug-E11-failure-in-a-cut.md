@@ -18,6 +18,11 @@ d400adcd requeued such a job. The tester's job then failed for good on what its 
 
 **Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails is held. A model tester showed that for two nodes which never had a route. Either may be a job's first node, which has always needed one.
 
-**What stays open.** A cut that heals before the script exits, one of a network that Tutti does not use, and one between pieces that have a tunnel or a firewall between them. Those look like a script's own failure while an agent is out of touch, which must stand.
+**Cuts that heal, and tunnels.** Tries at the exit came too late for a cut that had healed. Each node now tries up to three of its routes each second, and remembers a miss for 15 minutes. One is always its next node, so any split shows in one round.
+A tunnel that has been broken for a second leaves word with its script's watchdog. A partner's piece now tells its home of a cut. That field is optional, and the link's version had not been released, so it keeps its number.
+The price is that a script's own failure within 15 minutes of a cut is held. Tests: `TestAScriptThatFailsAfterACutHasHealedTellsOfIt`, `TestAPieceThatFailsAfterItsTunnelWasCutIsHeld`.
+
+**What stays open.** A cut of under 3 s, one of a network that Tutti does not use, one among a Slurm piece's own nodes, and one of a route that has not answered Tutti since the start, as through a firewall that passes only the job's port.
+To hold every job that fails while it is `unknown` is what 49f69268 did. A script's own failure while an agent is away gives the same reports, and must stand.
 
 **Test.** `TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped` and `TestAScriptThatFailsInACutBetweenItsNodesIsInDoubt`, `TestARollCallFindsACutBetweenTwoOtherNodes`, `TestAFailedScriptTellsOfThePartnersThatItCanNoLongerReach` and `TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost`. `TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow` is expected to fail.

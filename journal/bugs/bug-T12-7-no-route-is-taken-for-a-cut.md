@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of [E11](bug-E11-failure-in-a-cut.md), the nodes try each other after a failure. `cutAmong` does not know which could do so at the start.
 
-**Still open.** The manual now asks for routes between all of a job's nodes. A first round of tries at the start, as between pieces, has not been tried.
+**Fix.** The script's watchdog has each node try its routes at the start, and after each change of nodes. Only one that has answered can be cut.
 
-**Test.** `TestKnownTwoNodesThatNeverHadARouteAreTakenForACut` is expected to fail.
+**Cost.** A cut between two such nodes that lasts from the start until the failure now looks like no route, and the job fails. The script's own node must still reach all the others, since no step could run otherwise.
+
+**Test.** `TestANodeTellsACutFromARouteThatItNeverHad`, `TestARollCallFindsACutBetweenTwoOtherNodes`.

@@ -69,7 +69,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		return Merge(defaults, given, own, ofArray(task), batch)
 	}
 	env := slices.Concat(defaults, throughSrun(order), unbound(order), given, own, ofJob(order, owner), OfTimes(order), ofNodes(order, given), ofGroups(order, given),
-		ofGPUs(0, int(setting.GetGpus()), given), ofArray(task), againstOtherSrun(given))
+		ofGPUs(0, int(setting.GetGpus()), given), ofArray(task), againstOtherSrun(given), ofLogins(order))
 	return Merge(env, packNames(env))
 }
 

@@ -5,41 +5,23 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 )
 
 // A machine's kernel takes or refuses a connection at once, however busy or stopped its processes are. So no answer means a cut.
 
-// probePatience leaves a node time to be asked, and then to wait for its own tries.
-const probePatience = time.Second + secondTry
-
-// Answering reports which of some addresses have a machine that answers. Only the kernel
-// gives up on one, so a pause of this process is not taken for a cut.
-func Answering(addresses []string) []bool {
-	dialer := net.Dialer{Timeout: probePatience, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { setOption(fd, unix.TCP_USER_TIMEOUT, secondTry.Milliseconds()) })
-	}}
-	answers := make([]bool, len(addresses))
-	var tries sync.WaitGroup
-	for i, address := range addresses {
-		tries.Go(func() {
-			conn, err := dialer.Dial("tcp", address)
-			if answers[i] = !cutOff(err, 0); err == nil {
-				conn.Close()
-			}
-		})
-	}
-	tries.Wait()
-	return answers
-}
+const (
+	// probePatience leaves a node time to be asked, and then to wait for its own tries.
+	probePatience = time.Second + secondTry
+	// surveyPatience is the same, when no verdict waits for the answer.
+	surveyPatience = 10 * time.Second
+)
 
 // cutOff reports whether a call that was allowed some time never reached the other machine.
 func cutOff(err error, allowed time.Duration) bool {
@@ -83,6 +65,40 @@ func cutAmong(ctx context.Context, through []*wire.Endpoint, roster *wire.Roster
 	}
 	_ = calls.Wait() // None returns an error.
 	return cut.Load()
+}
+
+// Survey has each node of a roster watch its routes to the others, and reports whether all took that up.
+// The first node's are watched at its endpoint if it has one, and otherwise in own.
+func Survey(roster *wire.Roster, first *wire.Endpoint, own *Routes, more ...string) bool {
+	var calls errgroup.Group
+	calls.SetLimit(rollWidth)
+	for i, endpoint := range roster.Endpoints {
+		if i == 0 {
+			endpoint = first
+		}
+		calls.Go(func() error {
+			peers := peersOf(roster, i)
+			if i == 0 && first == nil {
+				own.Check(append(peers, more...))
+			}
+			if endpoint.GetAddress() == "" || peers == nil {
+				return nil
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+			defer cancel()
+			errand := &wire.Errand{Body: &wire.Errand_Probe{Probe: &wire.Probe{Addresses: peers}}}
+			return callFor(ctx, []*wire.Endpoint{endpoint}, errand, func(*Link, *wire.Reception) error { return nil })
+		})
+	}
+	return calls.Wait() == nil
+}
+
+// PieceAddresses returns those of the first nodes of a script's other het groups.
+func PieceAddresses(order *wire.StartShare) (addresses []string) {
+	for i := range otherPieces(order) {
+		addresses = append(addresses, EndpointOfPiece(order, i+1).Address)
+	}
+	return addresses
 }
 
 // peersOf returns the addresses that one of a roster's endpoints tries: all the others, or an even spread of them.

@@ -76,6 +76,7 @@ func (e *End) admit(visit *wire.Visit) (_ context.Context, known bool) {
 // awaitDeparture ends a tunnel whose far end is gone. That looks like an outage, until the far piece's
 // machine has come to many meetings of its own, and to none of the tunnel's.
 func (e *End) awaitDeparture(ctx context.Context, far int32, conn *tether.Conn, cut func()) {
+	e.watch(ctx, far, conn.Apart)
 	var first time.Time
 	for answers := 0; sleep(ctx, rollCallPause); {
 		if conn.Apart() == 0 {

@@ -52,6 +52,8 @@ type End struct {
 	completed atomic.Bool
 	// mouths counts the ports that may still have connections to take.
 	mouths sync.WaitGroup
+	// watched is a set of *watched.
+	watched sync.Map
 
 	mu sync.Mutex
 	// visitors has the latest tunnel from each far piece.

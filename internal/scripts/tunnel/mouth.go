@@ -17,6 +17,9 @@ import (
 // absence is how long a connection waits for a piece whose machine says that it is not running. All start within 5 s.
 const absence = 15 * time.Second
 
+// usualMeeting is how long a far piece's machine may take to answer, with no fault.
+const usualMeeting = 3 * time.Second
+
 var errNotRunning = errors.New("the piece is not running")
 
 // A mouth is the port that stands for one far piece.
@@ -92,8 +95,15 @@ func (m *mouth) carry(conn *net.TCPConn) {
 
 // open waits out any outage, as a connection that was open would.
 func (m *mouth) open() (*session, error) {
+	opening, done := context.WithCancel(m.life)
+	defer done()
+	due := time.Now().Add(usualMeeting)
+	m.watch(opening, m.to, func() time.Duration { return time.Since(due) })
 	for since := time.Now(); ; {
 		s, err := m.meet()
+		if errors.Is(err, errNotRunning) {
+			done()
+		}
 		if errors.Is(err, tether.ErrNoAnswer) {
 			since = time.Now()
 		}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 
 	"tutti/internal/contract/wire"
@@ -15,7 +14,7 @@ import (
 )
 
 // receive does the errand of a caller that has shown the endpoint's key. Ctx ends when the share is stopped.
-func receive(ctx context.Context, conn net.Conn, env []string) {
+func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Routes) {
 	link, errand := step.NewLink(conn, conn), &wire.Errand{}
 	if link.Receive(errand) != nil {
 		return
@@ -34,7 +33,7 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
 	case *wire.Errand_Probe:
-		link.Send(&wire.Reception{CutOff: slices.Contains(step.Answering(body.Probe.Addresses), false)})
+		link.Send(&wire.Reception{CutOff: routes.Check(body.Probe.Addresses)})
 		return
 	default:
 		supervisor := step.Supervisor(env, int(errand.GetTasks()))

@@ -36,7 +36,7 @@ type layout struct {
 func (a *allocator) layout() *layout {
 	a.reading.Lock()
 	defer a.reading.Unlock()
-	if stamp := a.stamp(); a.latest == nil || stamp != a.latest.stamp {
+	if stamp := stampOf(a.folder, a.memory); a.latest == nil || stamp != a.latest.stamp {
 		a.latest = &layout{Layout: a.awaitLayout(), stamp: stamp}
 		for _, name := range jobenv.NodeNames(a.latest.Roster.GetNodes()) {
 			if _, known := a.slots[name]; !known {
@@ -48,15 +48,16 @@ func (a *allocator) layout() *layout {
 	return a.latest
 }
 
-func (a *allocator) stamp() (stamp string) {
+// stampOf changes with the roster and the places.
+func stampOf(f folder, m *memory) (stamp string) {
 	describe := func(file os.FileInfo, err error) {
 		if err == nil {
 			stamp += fmt.Sprintln(file.Name(), file.Sys().(*syscall.Stat_t).Ino, file.Size(), file.ModTime())
 		}
 	}
-	describe(os.Stat(a.folder.path(rosterFile)))
-	describe(os.Stat(a.folder.path(placesFile)))
-	if inbox, err := a.memory.inbox.Stat(); err == nil {
+	describe(os.Stat(f.path(rosterFile)))
+	describe(os.Stat(f.path(placesFile)))
+	if inbox, err := m.inbox.Stat(); err == nil {
 		stamp += fmt.Sprint(inbox.Size())
 	}
 	return stamp

@@ -23,11 +23,9 @@ func hasOtherShares(order *wire.StartShare) bool {
 
 // callRoll follows a script's exit.
 func (w *watchdog) callRoll() {
-	failed, partners := w.verdict == wire.Outcome_OUTCOME_FAILED, w.partners
-	if !failed {
-		partners = nil
-	}
-	if !hasOtherShares(w.order) && partners == nil {
+	failed := w.verdict == wire.Outcome_OUTCOME_FAILED
+	mayBeCutOff := failed && len(nearPieces(w.order))+len(farPieces(w.order)) > 0
+	if !hasOtherShares(w.order) && !mayBeCutOff {
 		return
 	}
 	w.report.Calling = true
@@ -37,11 +35,14 @@ func (w *watchdog) callRoll() {
 		if hasOtherShares(w.order) {
 			call.Go(func() { roll = step.CallRoll(w.order, findRoster(w.folder, w.memory), failed) })
 		}
-		_, cutFrom := w.tryPartners(partners)
+		var cutFrom []int32
+		if mayBeCutOff {
+			cutFrom = w.cutFrom()
+		}
 		call.Wait()
 		w.events <- func() {
 			roll.AddTo(w.state)
-			w.state.CutFrom = cutFrom
+			w.state.CutFrom, w.state.Unreached = cutFrom, w.state.Unreached || failed && w.routes.nodes.Cut()
 			w.report.Calling, w.announced = false, false
 		}
 	}()

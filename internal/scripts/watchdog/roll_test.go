@@ -241,16 +241,6 @@ func TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped(t *testing.T) {
 	}
 }
 
-func TestARollCallFindsACutBetweenTwoOtherNodes(t *testing.T) {
-	r := newRig(t, awaitsEnd+"; exit 1")
-	// The third node takes the two calls of the script's own.
-	r.lead(r.another(0).standBy(), &wire.Endpoint{Address: deafAddress(t, 2), Key: "third"})
-	r.write("end", "")
-	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); !end.Unreached {
-		t.Errorf("got %v", end)
-	}
-}
-
 func TestAFailedScriptTellsOfThePartnersThatItCanNoLongerReach(t *testing.T) {
 	const here, noRoute = "127.0.0.1", "224.0.0.1" // The kernel sends nothing for a connection to a group.
 	r := newRig(t, awaitsEnd+"; exit 1")

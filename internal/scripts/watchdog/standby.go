@@ -56,6 +56,8 @@ func standBy(spec *rows.WatchdogSpec) error {
 		return nil
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
+	routes := &step.Routes{}
+	go routes.Watch(ctx)
 	var callers sync.WaitGroup
 	for unknown := make(chan struct{}, strangers); ; {
 		conn, err := listener.Accept()
@@ -73,7 +75,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 			cancel()
 			<-unknown
 			if err == nil {
-				receive(ctx, conn, env)
+				receive(ctx, conn, env, routes)
 			}
 		})
 	}

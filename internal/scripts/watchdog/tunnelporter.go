@@ -149,7 +149,7 @@ func carryTunnels(l load, boards tunnel.Boards) error {
 		}
 		ports[piece] = &reservation{listener: listener.(*net.TCPListener), claim: os.NewFile(uintptr(inherited+2+2*i), "claim")}
 	}
-	end, ended := ports.lead(order, boards), make(chan *wire.ShareState, 1)
+	end, ended := ports.lead(order, boards, l.Folder), make(chan *wire.ShareState, 1)
 	var agents atomic.Int32
 	go func() {
 		for ; ; time.Sleep(killRetry) {

@@ -61,8 +61,9 @@ func (f farPorts) close() {
 }
 
 // lead has this process carry the ports' connections.
-func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards) tunnelEnd {
+func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards, script folder) tunnelEnd {
 	end := tunnel.NewEnd(order, boards)
+	go end.WatchCuts(script.noteCut)
 	for piece, r := range f {
 		end.Lead(piece, r.listener, r.claim)
 	}
@@ -88,7 +89,7 @@ func (s *Scripts) openTunnels(w *handle, ports farPorts) {
 	switch order := w.spec.Order; {
 	case farPieces(order) == nil:
 	case s.Host.PorterEnv == nil:
-		s.tunnels[order.Share] = ports.lead(order, s.Host.Boards)
+		s.tunnels[order.Share] = ports.lead(order, s.Host.Boards, w.folder)
 	default:
 		p := &tunnelPorter{host: &s.Host, order: proto.CloneOf(order), load: load{Mark: filepath.Base(w.spec.Scratch), Folder: w.folder}, notes: make(chan porterNote), left: s.closed}
 		s.tunnels[order.Share] = p

@@ -57,8 +57,7 @@ type watchdog struct {
 	tree   tree
 	shield shield
 	child  *os.Process
-	// partners has the other pieces whose machines answered as the script started.
-	partners []int32
+	routes routes
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold func() bool
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
@@ -348,6 +347,7 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 		case errors.Is(err, syscall.ECHILD):
 			w.events <- func() {} // The exit has then been judged, for which the group's counters are read.
 			w.tree.cgroup.remove()
+			endLogins(w.order, w.report.PidStart)
 			w.events <- func() { w.emptied = cmp.Or(w.seenEmpty, Now()) }
 			return
 		}
@@ -366,7 +366,7 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
 	w.state.Told, w.state.Misfired, w.report.Script = news.Told, news.Misfired, int32(w.child.Pid)
 	go w.signaller.run(w.child.Pid)
-	w.findPartners()
+	w.watchRoutes()
 	w.recorder.publish(w.report)
 }
 

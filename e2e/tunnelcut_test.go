@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestAPieceThatFailsAfterItsTunnelWasCutIsHeld(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	sites := []*facility{home, coast}
+	var ids []uint64
+	for failing, f := range sites {
+		scripts := []string{"exec sleep 600", "exec sleep 600"}
+		scripts[failing] = fmt.Sprintf("echo $TUTTI_HOST_P%d:$TUTTI_PORT_P%[1]d > far; until [ -e missed ]; do sleep 0.1; done; exit 1", 1-failing)
+		spec := home.across(coast, scripts[0], scripts[1])
+		spec.Limit = 600
+		for i, piece := range spec.Pieces {
+			piece.Name, piece.Nodes = fmt.Sprint("p", i), 1
+		}
+		ids = append(ids, home.submit(spec).Id)
+		conn := must(net.Dial("tcp", f.read("far")))(t)
+		t.Cleanup(func() { conn.Close() })
+		home.await(ids[failing], "the start", inState(tuttiv1.State_STATE_RUNNING))
+	}
+	time.Sleep(2 * time.Second) // Their leases grow.
+	road.Cut.Store(true)
+	time.Sleep(9 * time.Second)
+	road.Cut.Store(false)
+	for i, f := range sites {
+		f.touch("missed")
+		home.awaitHold(ids[i], tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+	}
+}

@@ -1,0 +1,55 @@
+package watchdog
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// loginGrace is how long what a job has started by ssh has between SIGTERM and SIGKILL.
+const loginGrace = time.Second
+
+// endLogins follows the end of a share whose watchdog began at a time, in clock ticks. It stops what the job's
+// other nodes have started here by ssh. A machine that has slices, or is reached on loopback, may have more of the job.
+func endLogins(order *wire.StartShare, since uint64) {
+	if !standsBy(order) && !hasOtherShares(order) || order.Setting.GetSlices() != nil || order.Setting.GetBatchEnv() != nil || step.AddressFor(order.Setting.GetHost()) != "" {
+		return
+	}
+	owner, err := findOwner(order.Task.GetUser())
+	if err != nil {
+		return
+	}
+	known := map[identity]bool{}
+	logins := sweep{signal: syscall.SIGTERM, member: func(p stat) bool {
+		if p.start < since {
+			return false
+		}
+		if userOf(p.pid) == owner.Uid && isLoginOf(order, p.pid) {
+			known[p.identity()] = true
+		}
+		return isOrBelowOneOf(p, known)
+	}}
+	due := Now().Add(loginGrace)
+	for logins.run(); logins.found && Now() < due; logins.run() {
+		logins.signal = 0
+		time.Sleep(killRetry)
+	}
+	for logins.found && !logins.kill() {
+		time.Sleep(killRetry)
+	}
+}
+
+func isLoginOf(order *wire.StartShare, pid int) bool {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	env, _ := p.Environ() // One that cannot be read has no mark.
+	return slices.Contains(env, jobenv.LoginMark(order)) && jobenv.Value(env, step.MarkName) == ""
+}
