@@ -3,7 +3,6 @@ package watchdog
 import (
 	"errors"
 	"os/exec"
-	"syscall"
 	"testing"
 	"time"
 
@@ -13,14 +12,7 @@ import (
 
 func TestKnownAScriptThatWakesPastItsFenceRunsUntilItsWatchdogDoes(t *testing.T) {
 	r := newRig(t, ticking)
-	r.order.Fence = int64(Now().Add(time.Hour))
-	r.scripts.Start(r.order)
-	r.await(func(s *wire.ShareState) bool { return s.Ran })
-	watchdog := r.watchdogPid()
-	r.send(syscall.SIGSTOP, watchdog)
-	defer r.send(syscall.SIGCONT, watchdog)
-	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
-	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true})
+	r.pauseWatchdogOverItsFence(func() { r.scripts.Close() })
 	var wrong error
 	for before, end := r.ticks(), Now().Add(patience); wrong == nil && Now() < end; time.Sleep(killRetry) {
 		if r.ticks() > before {

@@ -1,0 +1,33 @@
+package watchdog
+
+import (
+	"syscall"
+
+	"tutti/internal/scripts/lineage"
+)
+
+// freezeInItsStead has the agent stop a script whose watchdog has stalled past the fence. When that wakes, it finds
+// the fence passed too, and so kills or thaws them.
+func (w *handle) freezeInItsStead() {
+	w.mu.Lock()
+	asked := w.request
+	w.mu.Unlock()
+	if passed := asked.AtOnce || asked.Fence.At != 0 && Now() >= asked.Fence.At; !passed {
+		return
+	}
+	report := w.read()
+	if watchdog, err := statOf(int(report.Pid)); err != nil || watchdog.start != report.PidStart {
+		return
+	}
+	below, _ := lineage.Below(int(report.Pid)) // The next look may find more.
+	for _, pid := range below {
+		if p, err := statOf(pid); err == nil && w.hasStalled() {
+			p.signal(syscall.SIGSTOP)
+		}
+	}
+}
+
+func (w *handle) hasStalled() bool {
+	sign := w.folder.lastHeartbeat()
+	return sign != 0 && Now().Sub(sign) > heartbeatEvery
+}
