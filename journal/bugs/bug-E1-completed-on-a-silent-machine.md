@@ -11,9 +11,11 @@ The fleet hears it as it would the silent agent, so every rule for late word app
 
 **Ways not taken.** Holding every job at its fence breaks the promise that one whose machine died runs again. Having the next attempt's launcher look would start a workflow's other pieces first.
 
+Later, a fence that passed with no leader, or with no other agent in touch, was lifted with no look. It now stays until five agents have lately been asked (`TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat`). That delays such a run by about 5 s.
+
 **Cost.** A hidden file lies in the working folder until the machine is heard, and for good if it never is.
 
 **What stays open.** With no folder that two machines share, or a cut from the file system too, the schedulers and every other machine have had the same messages as after a death ([bug 003](bug-003-completed-but-unheard.md)).
-Nobody looks if the schedulers are away for all of those 16 s. A pilot on Slurm leaves only its own receipt, with Slurm.
+A workflow whose whole cluster is silent runs again with no look, since another cluster may have it. A pilot on Slurm leaves only its own receipt, with Slurm.
 
 **Test.** `TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain` and `TestAReceiptBringsARequestForAHold`. `TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain` is expected to fail.

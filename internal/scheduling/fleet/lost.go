@@ -155,6 +155,8 @@ func (f *Fleet) reviewLost(r *Run) core.Time {
 		case row.Fence == 0:
 		case row.Fence > now || lifted == f.slice:
 			fence, next = max(fence, row.Fence), min(next, core.Time(row.Fence))
+		case f.awaitsLooks(s):
+			fence = max(fence, row.Fence)
 		default:
 			f.liftFence(s)
 			lifted++

@@ -15,6 +15,8 @@ const (
 	firstLook    = 16 * time.Second
 	leastLookGap = time.Second
 	lookers      = 5
+	// staleLooks is a lapse after which the looks so far count for nothing.
+	staleLooks = firstLook / 2
 )
 
 // seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
@@ -26,9 +28,28 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 	if due := max(rerun.Add(-firstLook), s.nextLook); now < due {
 		return due
 	}
-	f.lookForReceipt(s)
-	s.nextLook = now.Add(max(leastLookGap, rerun.Sub(now)/2))
+	if now.Sub(s.nextLook) > staleLooks {
+		s.asks = 0
+	}
+	gap := staleLooks / 2
+	if f.lookForReceipt(s) {
+		s.asks, gap = s.asks+1, leastLookGap
+	}
+	s.nextLook = now.Add(max(gap, rerun.Sub(now)/2))
 	return s.nextLook
+}
+
+// awaitsLooks reports whether a lost share must keep a fence that has passed, because there was no leader to
+// ask in time, or nobody to be asked. Only a run that another cluster could repeat does not wait for somebody.
+func (f *Fleet) awaitsLooks(s *share) bool {
+	r, late := s.run, f.env.Now().Sub(s.nextLook)
+	switch {
+	case s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || len(f.agents) == 1:
+		return false
+	case r.leased() && f.Settled() && f.hearing.inReach == 0:
+		return false
+	}
+	return s.asks < lookers || late < 0 || late > staleLooks
 }
 
 // mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once.
@@ -42,16 +63,22 @@ func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 // mayHaveReceipt reports whether the share may have left one that would spare its job another run.
 func (s *share) mayHaveReceipt() bool {
 	r := s.run
-	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue && s.agent.state == silent
+	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue && s.agent.state != present
 }
 
-func (f *Fleet) lookForReceipt(s *share) {
-	if by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers)); by != nil {
+// lookForReceipt reports whether any agent could be asked.
+func (f *Fleet) lookForReceipt(s *share) bool {
+	if s.agent.state != silent {
+		return false
+	}
+	by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers))
+	if by != nil {
 		blank := agent.BlankReceipt(s.row.Id, s.row.Job, s.run.row.Task, cmp.Or(s.row.Folder, s.run.script))
 		blank.Agent = int32(s.agent.number)
 		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
 	}
 	s.looks++
+	return by != nil
 }
 
 // SeekReceipts has those of some nodes looked for, before they are declared dead. It reports whether there may be any.

@@ -36,8 +36,9 @@ type share struct {
 	// knocked is when its endpoint was last tried.
 	knocked core.Time
 	// looks counts those for its receipt, and nextLook is the earliest time for another.
-	looks    int
-	nextLook core.Time
+	// Asks counts those of the latest for which there was an agent.
+	looks, asks int
+	nextLook    core.Time
 	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
 	// port was found free as a recruit was armed.
