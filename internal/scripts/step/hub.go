@@ -2,6 +2,7 @@ package step
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -181,7 +182,7 @@ func (h *hub) absence(m *member) *collapse {
 }
 
 // concluded explains the ends that an MPI library causes without a word.
-func (h *hub) concluded(parts []*Part) {
+func (h *hub) concluded(parts []*Part) (failure error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if i := slices.IndexFunc(h.ranks, func(m member) bool {
@@ -191,9 +192,10 @@ func (h *hub) concluded(parts []*Part) {
 	}
 	for _, p := range parts {
 		if h.worlds == 0 && len(h.ranks) > 1 && p.MPI != NoMPI && p.MPI != Daemons && p.Unjoined != nil {
-			p.Unjoined()
+			failure = errors.Join(failure, p.Unjoined())
 		}
 	}
+	return failure
 }
 
 func (h *hub) hasExited(rank int32) bool {
