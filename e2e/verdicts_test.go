@@ -147,3 +147,9 @@ func TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow(t *testing.
 	}
 	knownbug.Expect(t, "a cut between pieces", wrong)
 }
+
+func TestATryOfReadyThatHangsDoesNotUseUpItsLimit(t *testing.T) {
+	s := newSite(t)
+	db := "name = 'db' | service = true | command = 'exec sleep 600' | ready = 'if mkdir once; then sleep 600; fi' | ready_limit = '15s'"
+	s.finish(s.submitFile("", db, "name = 'model' | needs = ['db'] | command = 'true'"), tuttiv1.State_STATE_COMPLETED)
+}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"syscall"
@@ -118,5 +119,18 @@ func TestAStageInsRequestIsRefused(t *testing.T) {
 	s.finish(s.submit(withStageIn(s.spec(1, time.Minute, "true"), "$TUTTI requeue > said 2>&1; true")).Id, tuttiv1.State_STATE_COMPLETED)
 	if said := s.read("said"); !strings.Contains(said, "cannot requeue") {
 		t.Errorf("it was told %q", said)
+	}
+}
+
+func TestATrapThatAsksForARequeueDoesNotRepeatAWorkflowThatHasEnded(t *testing.T) {
+	s := newSite(t)
+	for code, want := range []tuttiv1.State{tuttiv1.State_STATE_COMPLETED, tuttiv1.State_STATE_FAILED} {
+		up := fmt.Sprint("up", code)
+		spec := s.spec(1, time.Hour, fmt.Sprint(awaitFile(up), "\nexit ", code), "trap '$TUTTI requeue; exit' TERM; echo > "+up+"; sleep 600 & wait")
+		spec.Pieces[1].Service = code == 0
+		job := s.await(s.submit(spec).Id, "the attempt's end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || strings.Contains(job.String(), "asked for that") })
+		if job.Summary.State != want {
+			t.Errorf("job = %v", job)
+		}
 	}
 }

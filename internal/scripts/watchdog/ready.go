@@ -3,6 +3,7 @@ package watchdog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -31,6 +33,8 @@ const (
 	probeWord = "probe"
 	// The pause between two tries is a twentieth of the time so far, within these bounds.
 	leastProbePause, longestProbePause = 5 * time.Millisecond, time.Second
+	// mostTries is how many may run at once, each of which has had such a share of the limit.
+	mostTries = 3
 	// keptWords is how much output the tries may pile up, and shownWords how much of its end is reported.
 	keptWords, shownWords = 1 << 20, 300
 )
@@ -174,7 +178,8 @@ func probe(f folder, spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
-	for began, final := time.Now(), false; try() != nil; {
+	patience := time.Duration(spec.Order.Task.Readiness.GetLimit()) / mostTries
+	for began, final := time.Now(), false; !passes(try, patience); {
 		if final {
 			os.Exit(1) // An error would be printed after the command's own words.
 		}
@@ -187,8 +192,27 @@ func probe(f folder, spec *rows.WatchdogSpec) error {
 	return nil
 }
 
+// passes makes a try. One that outlasts its patience may have hung or may only be slow, so another begins beside it,
+// and the first to end has the say. The others are then killed.
+func passes(try func(context.Context) error, patience time.Duration) bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	defer cancel()
+	results := make(chan error, mostTries)
+	for range mostTries {
+		tries.Go(func() { results <- try(ctx) })
+		select {
+		case err := <-results:
+			return err == nil
+		case <-time.After(patience):
+		}
+	}
+	return <-results == nil
+}
+
 // prepareTry becomes the owner, and returns what runs the ready command once, as the script is run.
-func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
+func prepareTry(spec *rows.WatchdogSpec) (try func(context.Context) error, _ error) {
 	script := spec.Order.Task.Script
 	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
@@ -211,20 +235,21 @@ func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
 		return nil, cannotRun(args, err)
 	}
 	resetSignals()
-	return func() error {
+	return func(ctx context.Context) error {
 		if size, _ := os.Stdout.Seek(0, io.SeekCurrent); size > keptWords { // One that cannot be told is left to grow.
 			_, err := os.Stdout.Seek(0, io.SeekStart)
 			if err := errors.Join(err, os.Stdout.Truncate(0)); err != nil {
 				return err
 			}
 		}
-		cmd := &exec.Cmd{Path: args[0], Args: slices.Clone(args), Env: env, Stdout: os.Stdout, Stderr: os.Stdout}
+		cmd := &exec.Cmd{Path: args[0], Args: slices.Clone(args), Env: env, Stdout: os.Stdout, Stderr: os.Stdout, SysProcAttr: &syscall.SysProcAttr{Setpgid: true}}
 		undo := dieFirst()
 		err := cmd.Start()
 		undo()
 		if err != nil {
 			return err
 		}
+		defer context.AfterFunc(ctx, func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) })() // It may have just ended.
 		return cmd.Wait()
 	}, nil
 }

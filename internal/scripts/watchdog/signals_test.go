@@ -69,3 +69,16 @@ func TestAScriptThatItsOwnerHasStoppedHasItsGrace(t *testing.T) {
 		t.Error("its trap never ran")
 	}
 }
+
+func TestAScriptThatHasBeenStoppedStillHasItsGrace(t *testing.T) {
+	r := newRig(t, "trap 'echo > saved; exit' TERM; echo $$ > stopped; kill -STOP $$; sleep 600")
+	r.scripts.Start(r.order)
+	r.eventually("it has stopped", func() bool {
+		pid, err := strconv.Atoi(strings.TrimSpace(r.file("stopped")))
+		return err == nil && stateOf(pid) == "T"
+	})
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	if r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED); r.file("saved") == "" {
+		t.Error("its handler never ran")
+	}
+}

@@ -59,13 +59,15 @@ const idlePoll = 100 * time.Millisecond
 const hangUpLead = time.Second
 
 // haltShell keeps a visitor's shell, which ignores SIGTERM, from going on to its next command.
-func haltShell(p stat) {
+func haltShell(p stat) (halted bool) {
 	if !isShell(p) {
-		return
+		return false
 	}
-	if leader, err := statOf(p.session); err == nil && roleOf(leader.parent) == visitRole {
+	leader, err := statOf(p.session)
+	if halted = err == nil && roleOf(leader.parent) == visitRole; halted {
 		p.signal(syscall.SIGSTOP)
 	}
+	return halted
 }
 
 // haltShells is for a SIGTERM that has come from elsewhere.

@@ -67,14 +67,12 @@ func (s stat) signal(sig syscall.Signal) {
 // that is being made may be missed.
 func (t *tree) signal(sig syscall.Signal, spared ...identity) {
 	inSight(descendants, func(p stat) {
-		if sig == syscall.SIGTERM {
-			if _, suspended := t.suspended.Load(p.identity()); suspended {
-				t.pass(p, syscall.SIGCONT) // It could not use its grace otherwise.
-			}
-			haltShell(p)
-		}
+		goesOn := sig == syscall.SIGTERM && !haltShell(p)
 		if !slices.Contains(spared, p.identity()) {
 			p.signal(sig)
+		}
+		if _, suspended := t.suspended.Load(p.identity()); goesOn && (suspended || p.state == "T" && !t.freezing.Load()) {
+			t.pass(p, syscall.SIGCONT) // It could not use its grace otherwise.
 		}
 	})
 }

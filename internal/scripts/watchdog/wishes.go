@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"path/filepath"
@@ -58,6 +59,8 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 		return "this job is a booking, which cannot be requeued: book again"
 	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
 		return "this job, or this run of its script, has been cancelled"
+	case w.stopsOnlyForTheJobsEnd():
+		return "this job's work has completed or failed, and the rest of it is being stopped"
 	}
 	if wish > w.state.Wish {
 		if _, err := openSocket(step.Wished(filepath.Base(w.recorder.spec.Scratch), wish), func(*net.UnixConn) {}); err != nil {
@@ -68,6 +71,14 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 	w.memory.wish.Store(int32(w.state.Wish))
 	w.recorder.publish(w.report)
 	return ""
+}
+
+// stopsOnlyForTheJobsEnd reports whether nothing but that can have prompted a request. A trap that is
+// meant for a preemption would otherwise repeat the job for ever.
+func (w *watchdog) stopsOnlyForTheJobsEnd() bool {
+	ended := w.state.Killed && (w.verdict == wire.Outcome_OUTCOME_COMPLETED || w.verdict == wire.Outcome_OUTCOME_FAILED)
+	warned := w.signaller.warning == nil && cmp.Or(w.order.Task.Warning, w.order.Task.Script.GetWarning()) != nil
+	return ended && w.state.Wish == wire.Wish_WISH_UNSPECIFIED && !warned && w.signaller.sent().Count == 0
 }
 
 // wishPause is how often a supervisor looks for a wish.
