@@ -75,7 +75,7 @@ func withinAllowance(account *site.Account, booked, more float64, done string) e
 // NodeSeconds returns what a job without a choice uses if it runs to its limits. Unlike hours, these add up exactly.
 func NodeSeconds(spec *tuttiv1.JobSpec) (seconds float64) {
 	for _, piece := range spec.Pieces {
-		seconds += float64(piece.Nodes) * LimitOf(spec, piece)
+		seconds += float64(piece.Nodes) * (LimitOf(spec, piece) + piece.PrepareLimit)
 	}
 	return seconds
 }

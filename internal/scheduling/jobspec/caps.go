@@ -47,6 +47,9 @@ func OverCap(s *site.Site, spec *tuttiv1.JobSpec) error {
 		if nodes := mostNodes(spec.Pieces, ""); c.JobNodes > 0 && nodes > c.JobNodes {
 			return connect.Errorf(connect.CodeFailedPrecondition, "%s may have %s in one job (max_job_nodes), not %d", c.Holder(), units.Count(c.JobNodes, "node"), nodes)
 		}
+		if limit := longestStageIn(spec.Pieces); c.JobLimit > 0 && limit > max(c.JobLimit, UsualPrepareLimit) {
+			return connect.Errorf(connect.CodeFailedPrecondition, "%s may have a prepare_limit of %s (max_job_limit), not %s", c.Holder(), units.FormatDuration(c.JobLimit), units.FormatDuration(limit))
+		}
 		if limit := core.DurationOf(cmp.Or(LongestLimit(spec), spec.Limit)); c.JobLimit > 0 && limit > c.JobLimit {
 			return connect.Errorf(connect.CodeFailedPrecondition, "%s may have a time limit of %s (max_job_limit), not %s",
 				c.Holder(), units.FormatDuration(c.JobLimit), units.FormatDuration(limit))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/text/units"
 )
 
@@ -53,4 +54,12 @@ func tidyStageIn(piece *tuttiv1.Piece) {
 			option.PrepareLimit = cmp.Or(option.PrepareLimit, UsualPrepareLimit.Seconds())
 		}
 	}
+}
+
+// longestStageIn returns the longest prepare_limit of some pieces and their alternatives.
+func longestStageIn(pieces []*tuttiv1.Piece) (longest time.Duration) {
+	for _, piece := range pieces {
+		longest = max(longest, core.DurationOf(piece.PrepareLimit), longestStageIn(piece.Or))
+	}
+	return longest
 }

@@ -1,0 +1,21 @@
+package jobspec
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
+)
+
+func TestAStageInCountsUnderCapsAndAllowances(t *testing.T) {
+	config, err := site.Parse("site.toml", []byte("name = 's'\n[[cluster]]\nname = 'a'\nnodes = [{names = 'n', cpus = 2, memory = '8G'}]\n[[account]]\nname = 'lab'\nmax_job_limit = '1h'\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for prepare, refused := range map[float64]bool{3600: false, 7200: true} {
+		spec := &tuttiv1.JobSpec{User: "ann", Account: "lab", Limit: 3600, Pieces: []*tuttiv1.Piece{{Nodes: 2, PrepareLimit: prepare}}}
+		if err := OverCap(config, spec); (err != nil) != refused || NodeSeconds(spec) != 2*(3600+prepare) {
+			t.Errorf("with a prepare_limit of %v s, it books %v node-seconds, and the cap says %v", prepare, NodeSeconds(spec), err)
+		}
+	}
+}
