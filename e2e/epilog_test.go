@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 const loneNodeSite = "name = 'one'\n[[cluster]]\nname = 'ash'\n[[cluster.nodes]]\nnames = 'ash1'\ncpus = 1\nmemory = '1G'\n"
@@ -166,18 +165,14 @@ func TestEveryNodesEpilogIsToldTheScriptsExitCode(t *testing.T) {
 	s.wantLog("3:0", "3:0")
 }
 
-func TestKnownAStoppedJobsOtherNodeIsNotToldItsExitCode(t *testing.T) {
+func TestAStoppedJobsOtherNodeIsToldItsExitCode(t *testing.T) {
 	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
-	spec := s.spec(2, time.Hour, "trap 'until [ -s log ]; do sleep 0.1; done; exit 3' TERM; $TUTTI run true; echo > up; sleep 600 & wait")
+	spec := s.spec(2, time.Hour, "trap 'sleep 3; exit 3' TERM; $TUTTI run true; echo > up; sleep 600 & wait")
 	spec.Grace = new(60.0)
 	id := s.submit(spec).Id
 	s.read("up")
 	s.typed(fmt.Sprint("tutti cancel ", id))
-	var wrong error
-	if told := s.awaitLog(2); told[0] != told[1] {
-		wrong = fmt.Errorf("its epilogs were told %q", told)
-	}
-	knownbug.Expect(t, "E36: an epilog's exit code", wrong)
+	s.wantLog("3:0", "3:0")
 }
 
 func TestAnAgentsRestartRepeatsNoStageInOfAPieceThatIsStartingAgain(t *testing.T) {

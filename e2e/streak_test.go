@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,19 @@ func TestANodeThatFailsOneUsersScriptsInARowIsTakenOut(t *testing.T) {
 		wrong = errors.New("it failed 20 jobs, and is in service")
 	}
 	knownbug.Expect(t, "A node can fail one user's jobs in a row", wrong)
+}
+
+func TestAnArrayShunsTheOneNodeOnWhichItsTasksFail(t *testing.T) {
+	s := newSiteWithBadNode(t, 2, withoutMount)
+	s.touch("input")
+	spec := s.spec(1, time.Minute, "test -e input && sleep 1 && echo task >> done")
+	spec.Array = &tuttiv1.Array{Indices: "1-60"}
+	s.await(s.submit(spec).Id, "its end", func(job *tuttiv1.Job) bool { return job.Ended != 0 })
+	if done := strings.Count(s.read("done"), "task"); done < 48 {
+		t.Errorf("only %d of its 60 tasks were done", done)
+	}
+	s.awaitDrains()
+	s.finish(s.submit(s.spec(4, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
 }
 
 func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {

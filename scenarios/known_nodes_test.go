@@ -28,10 +28,11 @@ func TestKnownASickRackHasItsFirstUsersJobHeld(t *testing.T) {
 	knownbug.Expect(t, "E45: whose fault a prolog's failure is", errorIf(j.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES, "%s", j.Reason))
 }
 
-func TestKnownAStageInThatEndsWithNoLeaderIsNotCharged(t *testing.T) {
+func TestAStageInThatEndsWithNoLeaderIsChargedInFull(t *testing.T) {
 	s := onShift(t, sim.Options{Full: true})
 	s.send(1, job("j", "ann", 1, staging(on("a", 4), 100)))
 	s.send(48, fault(trace.Kill, "a", trace.AllReplicas, 10))
-	used := s.wantAt(200, "j", completed).NodeSeconds
-	knownbug.Expect(t, "E26: a stage-in's last minute", errorIf(used < 200, "it is charged %.0f node-seconds of 204", used))
+	if used := s.wantAt(200, "j", completed).NodeSeconds; used < 200 || used > 206 {
+		t.Errorf("it is charged %.0f node-seconds of 204", used)
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** That time is saved as the stage-in begins, and with each charge. A new leader that finds it still running charges the gap, up to a minute.
 
-**What stays.** If it ends before a new leader hears of it, nobody knows how long it ran, and the gap is not charged.
+That missed one which ended before the new leader had heard of it. Agents now say when it ended, and the gap is charged up to then.
 
-**Test.** `TestANewLeaderChargesWhatTheLastHadNotOfAStageIn`.
+**What stays.** An agent that restarts in the same outage forgets its stage-in. That is then run and charged again.
+
+**Test.** `TestANewLeaderChargesWhatTheLastHadNotOfAStageIn`, `TestAStageInThatEndsWithNoLeaderIsChargedInFull`.

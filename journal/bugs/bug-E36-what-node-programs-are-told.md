@@ -6,8 +6,8 @@
 
 **Cause.** It was given the end of its own node's share.
 
-**Fix.** The order that dismisses a node has the script's code.
+**Fix.** The order that dismisses a node has the script's code. A stopped job's other nodes are not dismissed until its script has exited (`TestAStoppedJobsOtherNodeIsToldItsExitCode`).
 
-**What stays.** A stopped job's other nodes may tidy before its script has exited, and a hetjob's other pieces never learn the code. A prolog is told of spares, since the job's nodes are those whose prologs end first.
+**What stays.** A hetjob's other pieces never learn the code. A prolog is told of spares, since the job's nodes are those whose prologs end first.
 
 **Test.** `TestEveryNodesEpilogIsToldTheScriptsExitCode`.

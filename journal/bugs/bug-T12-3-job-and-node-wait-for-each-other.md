@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of [F34](bug-F34-next-attempt-beside-an-epilog.md), a node that owes an epilog counts as down until the later attempt has ended.
 
-**Still open.** To run the epilog would bring F34 back. The node could rejoin its own job with the epilog still owed, which has not been tried.
+**Fix.** To run the epilog would bring F34 back. So such a node fills a vacancy of its job first, if it is of the same kind as the others. It has a new prolog and stage-in, and one epilog at the end.
 
-**Test.** `TestKnownAJobWaitsForANodeWhoseEpilogWaitsForThatJob` is expected to fail.
+**What stays.** Until then it is listed as `busy`, like any node that has yet to end an epilog.
+
+**Test.** `TestANodeWhoseEpilogWaitsForAJobReplacesANodeOfIt`, `TestAMachineThatReturnsToItsJobHasAPrologAndNoEpilog`.

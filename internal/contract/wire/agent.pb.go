@@ -854,10 +854,14 @@ func (x *DismissNodes) GetExitCode() int32 {
 type NodeSteps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// AfterAttempt is the attempt of the job in after.
-	AfterAttempt uint32   `protobuf:"varint,1100,opt,name=after_attempt,json=afterAttempt,proto3" json:"after_attempt,omitempty"`
-	Nodes        []int32  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	Step         NodeStep `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
-	Berth        uint64   `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
+	AfterAttempt uint32 `protobuf:"varint,1100,opt,name=after_attempt,json=afterAttempt,proto3" json:"after_attempt,omitempty"`
+	// Unstarted says of used nodes that no share of that attempt began on them.
+	Unstarted bool `protobuf:"varint,1101,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
+	// StagedAt is when the last of their stage-ins ended, on the agent's clock.
+	StagedAt int64    `protobuf:"varint,1102,opt,name=staged_at,json=stagedAt,proto3" json:"staged_at,omitempty"`
+	Nodes    []int32  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Step     NodeStep `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
+	Berth    uint64   `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
 	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Failure is how that stage-in ended, if it was a real one.
@@ -903,6 +907,20 @@ func (*NodeSteps) Descriptor() ([]byte, []int) {
 func (x *NodeSteps) GetAfterAttempt() uint32 {
 	if x != nil {
 		return x.AfterAttempt
+	}
+	return 0
+}
+
+func (x *NodeSteps) GetUnstarted() bool {
+	if x != nil {
+		return x.Unstarted
+	}
+	return false
+}
+
+func (x *NodeSteps) GetStagedAt() int64 {
+	if x != nil {
+		return x.StagedAt
 	}
 	return 0
 }
@@ -3848,9 +3866,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"A\n" +
 	"\fDismissNodes\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\x91\x02\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xce\x02\n" +
 	"\tNodeSteps\x12$\n" +
-	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x14\n" +
+	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x1d\n" +
+	"\tunstarted\x18\xcd\b \x01(\bR\tunstarted\x12\x1c\n" +
+	"\tstaged_at\x18\xce\b \x01(\x03R\bstagedAt\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +

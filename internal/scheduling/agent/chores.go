@@ -69,7 +69,10 @@ func (a *Agent) SetChores(chores Chores) {
 		}
 	}
 	for _, n := range left {
-		a.leave([]*node{n}, n.owed, n.end)
+		// One that was lost before its share began waits for word too, since the job may have begun elsewhere.
+		if n.cold = true; n.end.GetRan() || n.noted {
+			a.leave([]*node{n}, n.owed, n.end)
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func noteUse(nodes []*node) {
 func (a *Agent) vacate(s *share, nodes []*node) {
 	ran := s.state.Ran
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
-		if n.step == idle {
+		if n.cold = n.cold || n.step == used && s.state.Rebooted; n.step == idle {
 			return n.owed == nil
 		}
 		return !ran && (s.late == nil || n.step == used)
@@ -60,7 +60,7 @@ func (a *Agent) vacate(s *share, nodes []*node) {
 func (a *Agent) leave(nodes []*node, job *wire.StartShare, end *wire.ShareState) {
 	late := end.GetRebooted() || a.env.Now().Sub(core.Time(end.GetEnded())) > core.SilenceShown
 	for _, n := range nodes {
-		n.end = end
+		n.end, n.cold = end, end.GetRebooted()
 		a.saveDebt(n)
 	}
 	if end.GetRan() && (end.Killed || end.Outcome != Verdict(end.ExitCode) || late) && job.GetSetting() != nil {
@@ -136,10 +136,7 @@ func (a *Agent) tidy(nodes []*node) {
 		}
 		job, end := alike[0].owed, alike[0].end
 		for _, n := range alike {
-			if n.noted {
-				a.chores.Waive(n.name)
-			}
-			n.owed, n.end, n.trouble, n.failure, n.noted = nil, nil, "", nil, false
+			a.clearDebt(n)
 		}
 		if job == nil || !a.has(alike[0], epilog) {
 			a.endEpilog(alike, "")
@@ -149,6 +146,13 @@ func (a *Agent) tidy(nodes []*node) {
 		chore := &wire.Chore{Kind: epilog, Job: job, Limit: int64(a.programs.Epilog.Limit), End: end}
 		a.perform(chore, alike, job.Job<<8+uint64(job.Attempt), a.endEpilog)
 	}
+}
+
+func (a *Agent) clearDebt(n *node) {
+	if n.noted {
+		a.chores.Waive(n.name)
+	}
+	n.owed, n.end, n.trouble, n.failure, n.noted, n.cold = nil, nil, "", nil, false, false
 }
 
 func (a *Agent) endEpilog(nodes []*node, trouble string) {

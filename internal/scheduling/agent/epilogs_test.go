@@ -49,3 +49,41 @@ func TestASlicesEpilogWaitsUntilItsJobHasLeftTheMachine(t *testing.T) {
 		}
 	}
 }
+
+// interrupted are the programs of a machine that owes job 7 an epilog, after a share with some end or none.
+type interrupted struct {
+	programs
+	end *wire.ShareState
+}
+
+func (p *interrupted) Owed() []*wire.Chore {
+	return []*wire.Chore{{Kind: wire.Chore_KIND_EPILOG, Node: "g-slice1", Job: attemptOf7(1), End: p.end}, {Kind: wire.Chore_KIND_EPILOG, Node: "g-slice2", Job: attemptOf7(1), End: p.end}}
+}
+
+func attemptOf7(attempt uint32) *wire.StartShare {
+	return &wire.StartShare{Job: 7, Attempt: attempt, Task: &wire.Task{}, Setting: &wire.Setting{}}
+}
+
+func TestAMachineThatReturnsToItsJobHasAPrologAndNoEpilog(t *testing.T) {
+	config, err := site.Parse("site.toml", []byte("name = 's'\n[[cluster]]\nname = 'a'\nnodes = [{names = 'g', cpus = 2, memory = '8G', slices = 2}]\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		end     *wire.ShareState
+		attempt uint32
+	}{
+		"it was lost before the start":    {nil, 1},
+		"it rebooted in a restart":        {&wire.ShareState{Ran: true, Killed: true, Rebooted: true}, 1},
+		"it was lost in the last attempt": {&wire.ShareState{Ran: true, Killed: true}, 2},
+	} {
+		r, p := &rig{T: t, env: coretest.NewEnv(0)}, &interrupted{end: c.end}
+		r.agent = agent.New(r.env, config.Group(1), 1, nil)
+		r.agent.SetChores(p)
+		r.reconnect()
+		r.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: &wire.ArmShare{Share: 1, Job: 7, Nodes: []int32{0, 1}, Prepare: &wire.PrepareNodes{Berth: 1, Job: attemptOf7(c.attempt)}}}})
+		if p.tidied != nil || len(p.running) != 2 {
+			t.Errorf("%s: %d programs have begun, with epilogs on %q", name, len(p.running), p.tidied)
+		}
+	}
+}

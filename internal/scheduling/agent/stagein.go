@@ -40,6 +40,9 @@ func (a *Agent) stageIn(order *wire.PrepareNodes, nodes []*node) {
 }
 
 func (a *Agent) endStage(nodes []*node, trouble string) {
+	for _, n := range nodes {
+		n.stagedAt = a.env.Now()
+	}
 	if trouble == "" {
 		a.resume(nodes, staged)
 		return

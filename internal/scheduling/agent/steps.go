@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
@@ -55,11 +57,14 @@ type readiness struct {
 	// end is how that job's share ended, and after its id from when its code begins until the epilog has ended.
 	end   *wire.ShareState
 	after uint64
+	// cold is set if it is used, and a reboot has undone its prolog and stage-in, or those may never have ended.
+	cold bool
 	// machine has all the slices of its machine, if it is one.
 	machine []*node
 	parked  bool
-	// fence is its stage-in's.
-	fence int64
+	// fence is its stage-in's, and stagedAt when that ended.
+	fence    int64
+	stagedAt core.Time
 	// trouble says why its stage-in failed.
 	trouble string
 	// failure is the end of that stage-in, if it was a real one.
@@ -185,15 +190,22 @@ func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 			if n.parked && n.step == tidying && n.task == nil && n.after == s.job {
 				a.setStep([]*node{n}, used)
 			}
-			if n.step == used && n.end.GetRebooted() { // That has undone its prolog.
-				n.order = nil
-				a.tidy([]*node{n})
+			if n.step == used && (n.cold || n.order.GetJob().GetAttempt() != order.Prepare.Job.Attempt) {
+				a.startOver(n)
+				a.owe(order.Prepare.Job, []*node{n})
 			}
 		}
 		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
 	}
 	s.late = order // A later one may ask for a port.
 	a.answerIfPrepared(s)
+}
+
+// startOver has a used node prepared afresh for a job that is running. Its epilog must wait for that job's end.
+func (a *Agent) startOver(n *node) {
+	a.clearDebt(n)
+	n.order = nil
+	a.setStep([]*node{n}, idle)
 }
 
 func (a *Agent) answerIfPrepared(s *share) {
@@ -249,14 +261,15 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		stages  bool
 		after   uint64
 		attempt uint32
+		ran     bool
 	}
 	for _, alike := range groupBy(nodes, func(n *node) likeness {
-		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after, n.owed.GetAttempt()}
+		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after, n.owed.GetAttempt(), n.end.GetRan()}
 	}) {
-		n := alike[0]
+		n, last := alike[0], slices.MaxFunc(alike, func(a, b *node) int { return cmp.Compare(a.stagedAt, b.stagedAt) })
 		steps = append(steps, &wire.NodeSteps{
-			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble,
-			Failure: n.failure, Stages: n.stages(), After: n.after, AfterAttempt: n.owed.GetAttempt(),
+			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, StagedAt: int64(last.stagedAt),
+			Failure: n.failure, Stages: n.stages(), After: n.after, AfterAttempt: n.owed.GetAttempt(), Unstarted: n.step == used && !n.end.GetRan(),
 		})
 	}
 	return steps

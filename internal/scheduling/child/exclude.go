@@ -9,10 +9,18 @@ import (
 // The plan counts nodes, and knows nothing of those that a job excludes. Once they have cost it a start, the job is padded: it is planned
 // as wider by as many of them as are free, so that any nodes which fit it by count have enough others. None of this is saved.
 
+func (c *Child) excludedBy(j *job) string {
+	if !c.fleet.ShunsAny(j.spec.User) || j.standIn != nil {
+		return j.spec.Pieces[0].Exclude
+	}
+	task, _ := c.taskOf(j)
+	return c.fleet.Excludes(task)
+}
+
 // trim leaves in a start only nodes that the job wants and may have. If that is not what was planned, a new pass must come before any lower start.
 func (c *Child) trim(j *job, s *planner.Start) (asPlanned bool) {
-	list := j.spec.Pieces[0].Exclude
-	if list == "" {
+	list := c.excludedBy(j)
+	if list == "" && j.Nodes == j.Asked() {
 		return true
 	}
 	take, lacking := c.fleet.TakeBut(list, s.Take, j.Asked())
@@ -30,7 +38,7 @@ func (c *Child) pad(j *job) (replaced bool) {
 	if c.jobs.get(j.ID) != j {
 		return true
 	}
-	padding := c.fleet.InTheWay(j.spec.Pieces[0])
+	padding := c.fleet.InTheWay(j.spec.Pieces[0], c.excludedBy(j))
 	if !j.queued() || j.standIn != nil || padding == j.Nodes-j.Asked() {
 		return false
 	}
@@ -53,7 +61,9 @@ func (c *Child) keepPadding(j *job) {
 	})
 }
 
-func (c plannerHost) InTheWay(piece *tuttiv1.Piece) int32 { return c.fleet.InTheWay(piece) }
+func (c plannerHost) InTheWay(piece *tuttiv1.Piece) int32 {
+	return c.fleet.InTheWay(piece, piece.Exclude)
+}
 
 // trimHold is trim for a singleton's hold. It returns nil if too few nodes are left.
 func (b *book) trimHold(h *hold, takes [][]int32) [][]int32 {

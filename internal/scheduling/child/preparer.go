@@ -207,6 +207,10 @@ func (r *preparer) beginCharge(p *preparation) {
 		p.charged(0)
 		return
 	}
+	if p.ready() || p.berth.Trouble != "" {
+		r.chargeFor(p, min(p.berth.StagedAt.Sub(p.chargedBefore), chargeEvery+fleet.LongestUnheardStageIn))
+		return
+	}
 	p.chargedUntil = p.chargedUntil.Add(-min(r.env.Now().Sub(p.chargedBefore), chargeEvery))
 	r.charge(p)
 }
@@ -214,7 +218,14 @@ func (r *preparer) beginCharge(p *preparation) {
 // charge counts a stage-in against its owner, from when it begins until the start, and for at most its limit.
 func (r *preparer) charge(p *preparation) {
 	now := r.env.Now()
-	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
+	if !p.inherited || !p.ready() {
+		r.chargeFor(p, now.Sub(p.chargedUntil))
+	}
+	p.chargedUntil = now
+}
+
+func (r *preparer) chargeFor(p *preparation, took time.Duration) {
+	if took = min(took, p.stageLeft); took > 0 && p.census.Staging > 0 {
 		p.stageLeft -= took
 		if p.chargedBefore != 0 {
 			p.chargedBefore = p.chargedBefore.Add(took)
@@ -223,7 +234,6 @@ func (r *preparer) charge(p *preparation) {
 		p.charged(used)
 		r.occupancy.spend(p.owner, used)
 	}
-	p.chargedUntil = now
 }
 
 // count takes a census, and brings the plan up to date with it.

@@ -32,6 +32,8 @@ type Berth struct {
 	Trouble string
 	// Failure then has the node on which it did, and its files.
 	Failure *wire.RunStatus
+	// StagedAt is the latest that its stage-in has ended on any node, or zero.
+	StagedAt core.Time
 
 	id   uint64
 	run  RunID

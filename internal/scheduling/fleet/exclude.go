@@ -60,10 +60,10 @@ func (f *Fleet) TakeBut(list string, planned []int32, wanted int32) (take []int3
 	return take, lacking
 }
 
-// InTheWay counts the free nodes that suit a piece, and that it excludes.
-func (f *Fleet) InTheWay(piece *tuttiv1.Piece) (count int32) {
+// InTheWay counts the free nodes that suit a piece, and are in a host list.
+func (f *Fleet) InTheWay(piece *tuttiv1.Piece, list string) (count int32) {
 	classes := f.cluster.Matching(piece)
-	for _, n := range f.excluded(piece.Exclude) {
+	for _, n := range f.excluded(list) {
 		if node := &f.pool.nodes[n]; node.bin.open && node.isEmpty() && slices.Contains(classes, int32(f.cluster.Nodes[n].Class)) {
 			count++
 		}

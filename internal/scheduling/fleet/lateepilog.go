@@ -4,14 +4,19 @@ import (
 	"iter"
 	"maps"
 	"slices"
+
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A machine that was lost still owes its job's epilog when it returns. That may undo what a later attempt
 // has done since. So for as long as one is under way, the node is not dismissed, and counts as down.
+// It may join that attempt, though, in place of a lost node.
 
 // A debt is an epilog that a node owed, outside any share, when its agent was heard.
 type debt struct {
 	attempt uint32
+	// unstarted is set if that attempt never began on the node, and so may have begun on another in its place.
+	unstarted bool
 	// behind is the later attempt's run that it was last found to wait for, or zero.
 	behind RunID
 }
@@ -38,11 +43,46 @@ func (f *Fleet) awaitsLaterAttempt(n int32) bool {
 	}
 	for _, ids := range []iter.Seq[RunID]{maps.Keys(f.runs), maps.Keys(f.berthOf)} {
 		for id := range ids {
-			if id.Job == node.after && id.Attempt > node.debt.attempt && f.underWay(id) {
+			if id.Job == node.after && (id.Attempt > node.debt.attempt || node.debt.unstarted) && f.underWay(id) {
 				node.debt.behind = id
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// recallDebtors fills a run's vacancies with the nodes that wait for it, and are like the lost ones.
+func (f *Fleet) recallDebtors(r *Run) {
+	if len(f.putOff) == 0 || f.StagesAstray(r.ID.Job) {
+		return
+	}
+	for _, v := range r.openVacancies() {
+		if i := slices.IndexFunc(f.putOff, func(n int32) bool {
+			return f.mayRecall(n, r, v.Node)
+		}); i >= 0 {
+			n := f.putOff[i]
+			f.putOff = slices.Delete(f.putOff, i, i+1)
+			f.noteStagedOver(r)
+			f.recruit(r, []int32{n}, &v.Node)
+			f.notify(r)
+		}
+	}
+}
+
+func (f *Fleet) mayRecall(n int32, r *Run, lost int32) bool {
+	lot := f.pool.nodes[n].bin.lot
+	alike := r.Take[lot] > 0 || lost >= 0 && f.pool.nodes[lost].bin.lot == lot
+	return alike && f.pool.nodes[n].after == r.ID.Job && f.isSound(n) && f.awaitsLaterAttempt(n)
+}
+
+// putOffEpilog takes a node whose epilog must wait.
+func (f *Fleet) putOffEpilog(n int32) {
+	f.putOff = f.inOrder(append(f.putOff, n))
+	behind := f.pool.nodes[n].debt.behind
+	for behind.Piece = range int32(jobspec.MaxPieces) {
+		if r := f.runs[behind]; r != nil && r.mending() {
+			f.reviewSoon(r)
+		}
+	}
 }

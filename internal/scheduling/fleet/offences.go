@@ -36,6 +36,7 @@ type unfitness struct {
 	widespreadAt core.Time
 	timer        timers.Timer
 	streaks      streaks
+	shunning     shunning
 	tallies      [wire.Chore_KIND_EPILOG + 1]tallies
 }
 

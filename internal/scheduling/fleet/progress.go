@@ -16,6 +16,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	r := s.run
 	f.hearWish(r, state)
 	f.hearShed(s, state)
+	f.hearFailedProlog(s, state)
 	f.hearRecruit(s, state)
 	f.hearRestored(s, state)
 	if state.Ran && !s.started {
@@ -107,6 +108,9 @@ func (f *Fleet) noteEnd(s *share, end *wire.ShareState) {
 	if r.row.Scripted && s.row.Lead && end.Ran {
 		f.revise(r).ScriptEnded = int64(ended)
 		f.tellOtherPieces(r, ended)
+		for _, kept := range r.kept { // Their epilogs have waited for its exit code.
+			f.loose = append(f.loose, kept.row.Nodes...)
+		}
 	}
 	if forgot {
 		f.save(r)

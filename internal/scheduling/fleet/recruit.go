@@ -164,11 +164,12 @@ func (f *Fleet) mend(r *Run) core.Time {
 	f.announce(r)
 	f.fanOut(urgent, over(starting, f.sendStart))
 
-	wants := int32(len(r.openVacancies()))
+	var wants int32
 	if f.env.Now() < r.recruitAt {
-		wants, next = 0, min(next, r.recruitAt)
-	} else if r.stagesRecruits() && r.fenced() {
-		wants = 0
+		next = min(next, r.recruitAt)
+	} else if !r.stagesRecruits() || !r.fenced() {
+		f.recallDebtors(r)
+		wants = int32(len(r.openVacancies()))
 	}
 	if wants != r.wants {
 		r.wants = wants

@@ -44,6 +44,28 @@ func (f *Fleet) hearFailedStageIn(s *share, state *wire.ShareState) {
 	r.recruitAt = f.env.Now().Add(stagePause)
 }
 
+// hearFailedProlog keeps a run from taking out node after node. Once many have failed in a row, it is the likelier cause.
+func (f *Fleet) hearFailedProlog(s *share, state *wire.ShareState) {
+	r := s.run
+	if state.Ran && s.joining() {
+		r.failedPrologs = nil
+	}
+	if !s.waitsToReplace() || s.hasLeft() || r.over() || !strings.HasPrefix(state.Detail, jobspec.PrologFailed) {
+		return
+	}
+	if r.failedPrologs == nil {
+		r.failedPrologs = &tally{nodes: map[int32]uint64{}}
+	}
+	t := r.failedPrologs
+	if !t.blamed {
+		t.nodes[s.row.Nodes[0]] = r.ID.Job
+	}
+	if f.isEnoughToBlame(t, len(r.row.Vacancies), len(f.cluster.Nodes)) {
+		f.letOff(f.inOrder(append(t.blame(), s.row.Nodes...)))
+		r.recruitAt = f.env.Now().Add(stagePause)
+	}
+}
+
 // noteStagedOver comes before a replacement is told to stage in.
 func (f *Fleet) noteStagedOver(r *Run) {
 	if lead := r.lostLead; lead != nil && r.stagesRecruits() {

@@ -82,6 +82,8 @@ type Run struct {
 	// wants counts the vacancies that have no recruit, from recruitAt on.
 	wants     int32
 	recruitAt core.Time
+	// failedPrologs has the replacements whose prologs have failed since one last joined.
+	failedPrologs *tally
 	// stale is set if its shares have changed since its status and its script were brought up to date.
 	stale bool
 	// cancelled is what a hetjob's script is told of its other pieces. The parent repeats it to a new leader.
@@ -103,6 +105,7 @@ func (r *Run) deadline() core.Time { return core.Time(r.row.Start).Add(core.Star
 // Launch names nodes for an ordinary job, and starts it. If that cannot be done
 // within core.StartDeadline, the run ends as OUTCOME_NOT_STARTED.
 func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
+	task.Exclude = f.Excludes(task)
 	r, err := f.create(id, task, take, f.env.Now())
 	if err != nil {
 		return nil, err
@@ -122,6 +125,7 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 // LaunchWarily is like Launch, but first has every agent answer. So a machine that is already
 // dead or frozen is told nothing, and the job is known not to have run there.
 func (f *Fleet) LaunchWarily(id RunID, task *wire.Task, take []int32) (*Run, error) {
+	task.Exclude = f.Excludes(task)
 	r, err := f.create(id, task, take, f.env.Now())
 	if err != nil {
 		return nil, err

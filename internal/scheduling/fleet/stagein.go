@@ -20,6 +20,8 @@ import (
 const (
 	stageFence  = 3 * agent.StageInsTold
 	stageResave = 5 * time.Second
+	// LongestUnheardStageIn is for how long one can go on with no leader.
+	LongestUnheardStageIn = stageResave + stageFence
 )
 
 // A stageIn is the prepare command of one berth, or one recruit.

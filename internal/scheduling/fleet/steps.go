@@ -127,6 +127,9 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 				f.hearStep(n, steps)
 			}
 		}
+		if b := f.berths[steps.Berth]; b != nil && (steps.Step == staged || steps.Step == unstaged) && steps.StagedAt != 0 {
+			b.StagedAt = max(b.StagedAt, f.siteTime(p, core.Time(steps.StagedAt)))
+		}
 		if steps.Stages {
 			f.renewStageIns(p, steps)
 		}
@@ -168,9 +171,12 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 	f.unberth(n)
 }
 
-func (f *Fleet) mayJoin(n int32) bool {
+func (f *Fleet) mayJoin(n int32) bool { return f.isSound(n) && !f.awaitsLaterAttempt(n) }
+
+// isSound reports whether only its step keeps a node from being free.
+func (f *Fleet) isSound(n int32) bool {
 	node := &f.pool.nodes[n]
-	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present && !f.awaitsLaterAttempt(n)
+	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present
 }
 
 // stir follows any other change to a node.
@@ -223,10 +229,10 @@ func (f *Fleet) DismissLoose() {
 	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
 		node := &f.pool.nodes[n]
 		if f.awaitsLaterAttempt(n) {
-			f.putOff = f.inOrder(append(f.putOff, n))
+			f.putOffEpilog(n)
 			return true
 		}
-		taken := node.share != nil && (node.step != used || !node.share.row.Kept)
+		taken := node.share != nil && (node.step != used || !node.share.row.Kept || node.share.run.keptForScript() == core.Never)
 		return node.step == idle || node.step == tidying || node.berth != nil || taken || node.stray
 	})
 	f.loose = nil

@@ -52,6 +52,7 @@ func (f *Fleet) followStreak(s *share, end *wire.ShareState) {
 	if !s.runsScript() || !end.Ran || end.Killed || end.OutOfMemory {
 		return
 	}
+	f.followStrain(s, end)
 	all, p, now := &f.unfit.streaks, s.agent, f.env.Now()
 	all.note(s.run.row.Task.User, sighting{p, now}, end)
 	users, length := all.against(p, now)

@@ -84,7 +84,7 @@ func (f *Fleet) hearTraces(p *peer, n int32, steps *wire.NodeSteps, inventory bo
 	if steps.GetStep() != used {
 		node.debt = nil
 	} else if steps.After != 0 && node.share == nil {
-		node.debt = &debt{attempt: steps.AfterAttempt}
+		node.debt = &debt{attempt: steps.AfterAttempt, unstarted: steps.Unstarted}
 	}
 	f.setAfter(n, steps.GetAfter())
 }
@@ -211,7 +211,7 @@ func (f *Fleet) stageInStopped(g grant) core.Time {
 	case f.env.Faultless():
 		return core.Never
 	case g.at == 0:
-		return f.surelyAfter(f.ledSince, stageResave+stageFence)
+		return f.surelyAfter(f.ledSince, LongestUnheardStageIn)
 	}
 	return f.surelyAfter(g.at, stageFence)
 }

@@ -2,18 +2,19 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/scripts/watchdog"
 )
 
-func TestKnownAJobWaitsForANodeWhoseEpilogWaitsForThatJob(t *testing.T) {
+func TestANodeWhoseEpilogWaitsForAJobReplacesANodeOfIt(t *testing.T) {
 	const threeMachines = "name = 'three'\n[[cluster]]\nname = 'ash'\nnodes_per_agent = 1\n[[cluster.nodes]]\nnames = 'ash[1-3]'\ncpus = 1\nmemory = '1G'\n"
-	s := newSiteWithPrograms(t, threeMachines, "", map[string]string{"epilog": "true"})
+	s := newSiteWithPrograms(t, threeMachines, "", map[string]string{"epilog": "echo > tidied-$SLURMD_NODENAME"})
 	spec := s.spec(2, time.Hour, "$TUTTI run true; echo > up$TUTTI_ATTEMPT; sleep 600")
 	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
 	id := s.submit(spec).Id
@@ -31,14 +32,10 @@ func TestKnownAJobWaitsForANodeWhoseEpilogWaitsForThatJob(t *testing.T) {
 		return said == "allocated" || said == "completing" || said == "idle"
 	})
 	s.lose(s.nodesNow(id)[1])
-	short := func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "waits for the replacement") }
-	s.await(id, "the second loss", func(job *tuttiv1.Job) bool {
-		return short(job) || strings.Contains(fmt.Sprint(job.History), "with "+first)
-	})
-	time.Sleep(3 * time.Second)
-	var wrong error
-	if job := must(s.client.Peek(s.ctx, id))(t); short(job) {
-		wrong = fmt.Errorf("%s is sound and runs nothing, and the job says %q", first, job.Summary.Reason)
+	s.await(id, "the replacement", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "with "+first) })
+	if _, err := os.Stat(filepath.Join(s.work, "tidied-"+first)); err == nil {
+		t.Error("its epilog has run beside the job")
 	}
-	knownbug.Expect(t, "T12-3", wrong)
+	s.typed(fmt.Sprint("tutti cancel ", id))
+	s.eventually("its epilog", func() bool { return s.typed("ls tidied-"+first) == "tidied-"+first })
 }

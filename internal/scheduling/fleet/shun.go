@@ -1,0 +1,112 @@
+package fleet
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// One user's streak of failures may as well come of bad inputs, so it must cost nobody else a node. But if the same script
+// fares well on another machine, that user's ordinary jobs with that script shun this one for a while.
+const shunFor = 10 * time.Minute
+
+// A strain is the ordinary jobs of one user that have the same script.
+type strain struct {
+	user   string
+	script [sha256.Size]byte
+}
+
+// shunning is not saved, so a new leader counts afresh.
+type shunning struct {
+	// last has what the latest scripts on each machine were, and how they ended.
+	last map[*peer]*endings
+	// until is by user.
+	until map[string]map[shun]core.Time
+}
+
+type endings struct {
+	strain
+	// failed has the times of the last few that failed at once in a row. Completed is when the last one completed, if it did.
+	failed    []core.Time
+	completed core.Time
+}
+
+type shun struct {
+	script [sha256.Size]byte
+	agent  *peer
+}
+
+func strainOf(user, script string) strain { return strain{user, sha256.Sum256([]byte(script))} }
+
+// followStrain takes the end of a script that has run.
+func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
+	all, r, p := &f.unfit.shunning, s.run, s.agent
+	if r.script == nil || r.leased() {
+		return
+	}
+	if all.last == nil {
+		*all = shunning{map[*peer]*endings{}, map[string]map[shun]core.Time{}}
+	}
+	own := strainOf(r.row.Task.User, r.script.Text)
+	now, before := &endings{strain: own}, all.last[p]
+	switch all.last[p] = now; {
+	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED:
+		now.completed = f.env.Now()
+	case end.Outcome != wire.Outcome_OUTCOME_FAILED || ranFor(end) > atOnce:
+	case before != nil && before.strain == own:
+		now.failed = append(slices.Clone(before.failed[max(0, len(before.failed)+1-streakLength):]), f.env.Now())
+	default:
+		now.failed = []core.Time{f.env.Now()}
+	}
+	if len(now.failed) == streakLength && f.strainFaresWell(r, own, p) {
+		if all.until[own.user] == nil {
+			all.until[own.user] = map[shun]core.Time{}
+		}
+		all.until[own.user][shun{own.script, p}] = f.env.Now().Add(shunFor)
+	}
+}
+
+// strainFaresWell reports whether a run's script has just completed on another machine, or has run there for the whole of a suspect's streak.
+func (f *Fleet) strainFaresWell(of *Run, own strain, suspect *peer) bool {
+	since := f.unfit.shunning.last[suspect].failed[0]
+	for _, r := range f.runs { //nolint:gocritic // any will do
+		if r.script != nil && r.Status.Started != 0 && core.Time(r.Status.Started) < since && !r.over() && r.row.Task.User == own.user && r.script.Text == of.script.Text {
+			return true
+		}
+	}
+	for _, e := range f.unfit.shunning.last { //nolint:gocritic // any will do
+		if e.strain == own && e.completed != 0 && f.env.Now() < e.completed.Add(shunFor) {
+			return true
+		}
+	}
+	return false
+}
+
+// ShunsAny reports whether any of a user's jobs may have more to exclude.
+func (f *Fleet) ShunsAny(user string) bool {
+	all, now := f.unfit.shunning.until, f.env.Now()
+	if maps.DeleteFunc(all[user], func(_ shun, until core.Time) bool { return until <= now || until > now.Add(shunFor) }); len(all[user]) == 0 {
+		delete(all, user)
+	}
+	return all[user] != nil
+}
+
+// Excludes returns a host list of all the nodes that an ordinary job must not start on.
+func (f *Fleet) Excludes(task *wire.Task) string {
+	if task.Script == nil || !f.ShunsAny(task.User) {
+		return task.Exclude
+	}
+	var nodes []int32
+	own := strainOf(task.User, task.Script.Text)
+	for s := range f.unfit.shunning.until[task.User] { //nolint:gocritic // they are sorted below
+		if s.script == own.script {
+			nodes = append(nodes, f.nodesOf(s.agent, func(string) bool { return true })...)
+		}
+	}
+	return strings.Trim(task.Exclude+","+f.hostList(f.inOrder(nodes)), ",")
+}
