@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"slices: a job that wants a whole machine gets one", "contract/site/class.go", "(!need.Whole || c.Slices == 0)", "true"},
 	{"exclusions: a launch ignores them", "scheduling/fleet/run.go", "defer f.hide(task.Exclude)()", ""},
 	{"exclusions: a prolog ignores them", "scheduling/fleet/berth.go", "defer f.hide(exclude)()", ""},
-	{"exclusions: a job is never padded", "scheduling/child/exclude.go", "padding := c.fleet.InTheWay(j.spec.Pieces[0])", "padding := int32(0)"},
+	{"exclusions: a job is never padded", "scheduling/child/exclude.go", "padding := c.fleet.InTheWay(j.spec.Pieces[0], c.excludedBy(j))", "padding := int32(0)"},
 	{"slices: each is charged as a machine", "scheduling/fleet/names.go", "status.Portion = f.portion(nodes)", ""},
 	{"slices: fair-share counts a running one as a machine", "scheduling/child/occupancy.go", "fairshare.Cost(o.machines(), limit)", "fairshare.Cost(o.nodes, limit)"},
 	{"bridged services: an outage may use up the limit", "scheduling/parent/latecue.go", "if late > longestCue+", "if false && late > longestCue+"},
