@@ -1,29 +1,27 @@
 package scenarios
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
-func TestKnownAWorkflowPassesOneThatCameWithItBehindALongQueue(t *testing.T) {
-	wrong := make([]error, 10)
-	t.Run("timings", func(t *testing.T) {
-		for seed := range wrong {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				wrong[seed] = passedBehindALongQueue(newStage(t, 8, sim.Options{Full: true, Seed: uint64(seed)}))
+func TestNoWorkflowPassesOneThatCameJustBeforeItBehindALongQueue(t *testing.T) {
+	for seed := range uint64(10) {
+		for _, gap := range []float64{0.001, 0.02} {
+			t.Run(fmt.Sprint(seed, " ", gap), func(t *testing.T) {
+				if err := passedBehindALongQueue(newStage(t, 8, sim.Options{Full: true, Seed: seed}), gap); err != nil {
+					t.Error(err)
+				}
 			})
 		}
-	})
-	knownbug.Expect(t, "a rough first estimate", errors.Join(wrong...))
+	}
 }
 
 // The first workflow can start in 12 h, behind a long queue on b. The later one would keep a from 9 h on, for a day.
-func passedBehindALongQueue(s *stage) error {
+func passedBehindALongQueue(s *stage, gap float64) error {
 	s.send(0, job("busy", "zed", 10*hour, on("b", 8)))
 	s.send(0, job("gate", "zed", 20, on("a", 1)))
 	s.send(0.5, job("other", "zed", 9*hour, on("c", 4)))
@@ -31,7 +29,7 @@ func passedBehindALongQueue(s *stage) error {
 		s.send(1, ranked(5, job(fmt.Sprint("ahead", i), "zed", 20, on("b", 8))))
 	}
 	s.send(5, job("first", "ann", minute, on("a", 8), on("b", 8)))
-	s.send(5.001, job("later", "bob", day, on("a", 8), on("c", 8)))
+	s.send(5+gap, job("later", "bob", day, on("a", 8), on("c", 8)))
 	s.RunUntil(40)
 	first, later := s.get("first").Summary.Start, s.get("later").Summary.Start
 	if later < first {

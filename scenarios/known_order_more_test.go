@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -36,20 +35,6 @@ func TestKnownAJobThatAnOutageDelaysWaitsForALowerWorkflow(t *testing.T) {
 	knownbug.Expect(t, "E70", errorIf(late > 0, "it is to start %.0f s after the lower workflow", late))
 }
 
-// The lower job ends before the fence would have.
-func TestKnownAJobWhoseMachineIsDeclaredDeadWaitsForBackfill(t *testing.T) {
-	s := machines(t)
-	s.send(0, ranked(5, job("j", "ann", hour, on("a", 3))))
-	s.send(1, job("low", "cy", 5*minute, on("a", 2)))
-	s.RunUntil(10)
-	node := s.nodeOf("j", 0)
-	s.silence(trace.Die, node, 0)
-	s.RunUntil(3 * minute)
-	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
-	s.RunUntil(4 * minute)
-	knownbug.Expect(t, "E77", s.passed("j", "low"))
-}
-
 // On a the order is Bob, Cy, Ann, and on b it is Ann, Dee, Bob. Dee's job puts more work ahead of Bob's workflow, so that goes second.
 func TestKnownAJobPassesTheSecondWorkflowOfACircle(t *testing.T) {
 	s := machines(t)
@@ -82,20 +67,6 @@ func TestKnownNodesThatFailTogetherAreNotReplacedInTime(t *testing.T) {
 	s.RunUntil(100 + 21*minute)
 	state := s.get("w").Summary.State
 	knownbug.Expect(t, "E84", errorIf(state != running, "the wait has cost it its attempt, and it is %v", state))
-}
-
-// The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
-func TestKnownAWorkflowPassesOneWhoseJointStartIsBeyondItsListedGaps(t *testing.T) {
-	s := newStage(t, 8, sim.Options{})
-	s.send(0, job("busy", "zed", 500, on("b", 8)))
-	s.send(1, ranked(9, job("ahead", "zed", 500, on("b", 8))))
-	for i := range 80 {
-		s.send(2, from(1000+100*float64(i), ranked(9, job(fmt.Sprint("post", i), "zed", 10, on(groups[1+i%2], 1)))))
-	}
-	s.send(5, job("first", "ann", 2*minute, on("a", 8), on("b", 8)))
-	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
-	s.RunUntil(9000)
-	knownbug.Expect(t, "E116", s.passed("first", "later"))
 }
 
 // stageClock is a stage's time as a slurmsim.Clock.

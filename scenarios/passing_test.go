@@ -129,3 +129,40 @@ func TestDrawnJobsOfAnAccountsUsersTakeTurnsUnderItsCap(t *testing.T) {
 		})
 	}
 }
+
+// The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
+func TestNoWorkflowPassesOneWhoseJointStartIsBeyondManyGaps(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("busy", "zed", 500, on("b", 8)))
+	s.send(1, ranked(9, job("ahead", "zed", 500, on("b", 8))))
+	for i := range 80 {
+		s.send(2, from(1000+100*float64(i), ranked(9, job(fmt.Sprint("post", i), "zed", 10, on(groups[1+i%2], 1)))))
+	}
+	s.send(5, job("first", "ann", 2*minute, on("a", 8), on("b", 8)))
+	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
+	s.wantAt(9000, "first", running)
+}
+
+// The lower one would end before the fence.
+func TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill(t *testing.T) {
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		for name, others := range map[string][]trace.Piece{"beside a job": nil, "beside a workflow": {on("c", 1)}} {
+			for _, failover := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " ", failover), func(t *testing.T) {
+					s := machines(t)
+					s.send(0, ranked(5, job("j", "ann", hour, append([]trace.Piece{on("a", 3)}, partners...)...)))
+					s.send(1, job("low", "cy", 5*minute, append(others, on("a", 2))...))
+					node := expandList(t, s.wantAt(140, "j", running).Nodes[0])[1]
+					s.silence(trace.Die, node, 0)
+					if failover {
+						s.send(280, fault(trace.Kill, "a", trace.Leader, 5))
+					}
+					s.RunUntil(320)
+					ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+					s.wantAt(335, "j", running)
+					s.finish(336)
+				})
+			}
+		}
+	})
+}

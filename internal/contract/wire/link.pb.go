@@ -908,7 +908,9 @@ type Part struct {
 	// Deadline is the job's, for such a parent too.
 	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
-	Home          int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
+	Home int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
+	// Fenced says that begin is when the last attempt has surely stopped. Word of its machine may lift that at any moment.
+	Fenced        bool `protobuf:"varint,760,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1118,13 @@ func (x *Part) GetHome() int32 {
 		return x.Home
 	}
 	return 0
+}
+
+func (x *Part) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // SharedOrder stands for a workflow's priority and id in the order of waiting workflows, since those differ from site to site.
@@ -1535,7 +1544,9 @@ type Aim struct {
 	// Distant says that all the parts' openings are.
 	Distant bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
 	// BarredUntil is the latest of the other parts', if that is well after this one's. Others may use its cap until then.
-	BarredUntil   int64 `protobuf:"varint,8,opt,name=barred_until,json=barredUntil,proto3" json:"barred_until,omitempty"`
+	BarredUntil int64 `protobuf:"varint,8,opt,name=barred_until,json=barredUntil,proto3" json:"barred_until,omitempty"`
+	// Rough says that start rests on an estimate, which a survey has yet to replace.
+	Rough         bool `protobuf:"varint,9,opt,name=rough,proto3" json:"rough,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1628,13 @@ func (x *Aim) GetBarredUntil() int64 {
 		return x.BarredUntil
 	}
 	return 0
+}
+
+func (x *Aim) GetRough() bool {
+	if x != nil {
+		return x.Rough
+	}
+	return false
 }
 
 // Withdraw takes a part that has no hold out of the queue.
@@ -5078,7 +5096,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xb0\x05\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xc9\x05\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5108,7 +5126,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
 	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x13\n" +
-	"\x04home\x18\xea\x05 \x01(\x05R\x04home\"f\n" +
+	"\x04home\x18\xea\x05 \x01(\x05R\x04home\x12\x17\n" +
+	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fenced\"f\n" +
 	"\vSharedOrder\x12#\n" +
 	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
 	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\x12\x15\n" +
@@ -5135,7 +5154,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x12\n" +
-	"\x04read\x18\x04 \x01(\x04R\x04read\"\xbb\x01\n" +
+	"\x04read\x18\x04 \x01(\x04R\x04read\"\xd1\x01\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -5144,7 +5163,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"slipsUntil\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
 	"\adistant\x18\a \x01(\bR\adistant\x12!\n" +
-	"\fbarred_until\x18\b \x01(\x03R\vbarredUntilJ\x04\b\x03\x10\x04\"2\n" +
+	"\fbarred_until\x18\b \x01(\x03R\vbarredUntil\x12\x14\n" +
+	"\x05rough\x18\t \x01(\bR\x05roughJ\x04\b\x03\x10\x04\"2\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\"N\n" +

@@ -48,6 +48,7 @@ func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	j.ID, j.Priority, j.Submitted = row.Id, int64(spec.Priority), core.Time(row.Submitted)
 	j.Describe(cluster, spec.Pieces, max(core.TimeOf(spec.Begin), core.Time(row.Fence)), j.limit(), j.limit()+core.KillGrace)
 	j.AllowGrace(jobspec.GraceOf(spec))
+	j.Fenced = core.Time(row.Fence) > core.TimeOf(spec.Begin)
 	j.Borrows = lobby.Preemptible(spec, row.Ticket) && spec.Pieces[0].PrepareLimit == 0 // No stage-in makes way for a tenant.
 	return j
 }

@@ -101,6 +101,7 @@ func (c *Child) moveFence(j *job, lost *wire.RunStatus) *job {
 		c.planner.Replan()
 	}
 	if row.Fence == 0 {
+		c.expectRerunFrom(j.ID, c.env.Now()) // This leader may not have seen the loss.
 		c.lobby.Unfenced(j.ID)
 	}
 	return j
@@ -151,11 +152,15 @@ func (c *Child) declareDead(nodes []int32) error {
 // expectRerun follows the end of a run.
 func (c *Child) expectRerun(run *fleet.Run) {
 	if id := run.ID.Job; jobspec.Lost(run.Status.Outcome) && run.Status.Started != 0 && run.Status.Outcome != wire.Outcome_OUTCOME_PREEMPTED {
-		c.planner.ExpectRerun(id, max(c.env.Now(), core.Time(run.Status.Fence)), func() *planner.Entry {
-			if j := c.jobs.get(id); j != nil && j.queued() {
-				return &j.Entry
-			}
-			return c.planner.Part(id)
-		})
+		c.expectRerunFrom(id, max(c.env.Now(), core.Time(run.Status.Fence)))
 	}
+}
+
+func (c *Child) expectRerunFrom(id uint64, from core.Time) {
+	c.planner.ExpectRerun(id, from, func() *planner.Entry {
+		if j := c.jobs.get(id); j != nil && j.queued() {
+			return &j.Entry
+		}
+		return c.planner.Part(id)
+	})
 }

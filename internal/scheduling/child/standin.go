@@ -31,6 +31,7 @@ func (c *Child) keepPlace(j *job, run *fleet.Run) {
 		s := &standIn{}
 		s.ID, s.Priority, s.Submitted = j.ID, j.Priority, j.Submitted
 		s.Describe(c.cluster, j.spec.Pieces, givenUp.Add(standInLead), j.limit(), j.limit()+core.KillGrace)
+		s.Fenced = true
 		s.AllowGrace(jobspec.GraceOf(j.spec))
 		c.planner.Own(&s.Entry, j.spec.Account, j.spec.User)
 		c.planner.Add(&s.Entry)

@@ -57,7 +57,9 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 // recordAim adds a part's first joint start to its link's chain.
 func (n *negotiator) recordAim(b bid) {
 	aim := recordHold(&b, b.part.aim.start, true)
-	aim.aim = true
+	if aim.aim = true; b.part.aim.rough {
+		aim.length = core.Never.Sub(aim.start) / 2 // The true start may be any later one.
+	}
 	n.env.WhenSaved(func() {
 		aim.withheld = false
 		b.part.link.passHolds()

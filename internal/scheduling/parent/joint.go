@@ -27,6 +27,8 @@ type openings struct {
 	// tier is zero until a survey has told of it.
 	tier    int64
 	distant bool
+	// rough is set while a rough estimate stands for them.
+	rough bool
 }
 
 // An aim is what a child is told of a waiting workflow.
@@ -35,7 +37,7 @@ type aim struct {
 	tier                    int64
 	slipsUntil, barredUntil int64
 	reach                   time.Duration
-	distant                 bool
+	distant, rough          bool
 }
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
@@ -44,7 +46,8 @@ const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || a.barredUntil != told.barredUntil || a.reach != told.reach || a.tier != told.tier || a.distant != told.distant
+	return moved || a.slipsUntil != told.slipsUntil || a.barredUntil != told.barredUntil || a.reach != told.reach || a.tier != told.tier ||
+		a.distant != told.distant || a.rough != told.rough
 }
 
 // surveyed takes a child's openings.
@@ -87,6 +90,7 @@ func (n *negotiator) aimByQuotes(w *workflow, bids []bid) {
 		b.part.openings.overhead = b.part.link.holdLength(time.Duration(b.quote.Overhead))
 		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {
 			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), n.env.Now()).Add(quoteLife)
+			o.rough = b.quote.Serial == 0 && b.part.link.traits == nil
 			if b.quote.Estimate != 0 {
 				o.edges, o.slipsUntil = []int64{soonest(b.quote)}, b.quote.Hope.GetUntil()
 			}
@@ -117,7 +121,7 @@ func (n *negotiator) aim(w *workflow) {
 	for _, pt := range w.parts {
 		barred = max(barred, pt.openings.barredUntil)
 		a.slipsUntil, a.distant = max(a.slipsUntil, pt.openings.slipsUntil), a.distant && pt.openings.distant
-		longest = max(longest, pt.openings.overhead)
+		longest, a.rough = max(longest, pt.openings.overhead), a.rough || pt.openings.rough
 	}
 	if start == core.Never {
 		n.inStep(w) // If a clock is to blame, no survey will tell of its return.
@@ -131,7 +135,7 @@ func (n *negotiator) aim(w *workflow) {
 			aims := &pt.link.aims
 			pt.aim, aims.pressing = a, aims.pressing || !a.distant || a.tier != pt.aim.tier
 			aims.unsent = append(aims.unsent, &wire.Aim{
-				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach), Distant: a.distant, BarredUntil: a.barredUntil,
+				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach), Distant: a.distant, Rough: a.rough, BarredUntil: a.barredUntil,
 			})
 		}
 	}

@@ -110,13 +110,14 @@ func (g *registry) fenceOf(job uint64) (nodes string, until core.Time) {
 // applyFence has w's parts begin no sooner than its fence, and reports whether that changes them.
 func (r *runner) applyFence(w *workflow) (changed bool) {
 	begin := max(core.TimeOf(w.spec.Begin), w.tenancy.first)
-	if _, fence := r.fenceOf(w.id); fence != 0 {
+	_, fence := r.fenceOf(w.id)
+	if fence != 0 {
 		begin = max(begin, fence.Add(core.ArmAhead))
 	}
 	for _, pt := range w.ways() {
 		if pt.wire.Begin != int64(begin) {
 			pt.wire, changed = proto.CloneOf(pt.wire), true
-			pt.wire.Begin = int64(begin)
+			pt.wire.Begin, pt.wire.Fenced = int64(begin), fence != 0 && begin == fence.Add(core.ArmAhead)
 		}
 	}
 	return changed

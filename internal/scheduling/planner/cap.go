@@ -276,6 +276,8 @@ func (p *Planner) followCap(e *Entry) {
 func (e *Entry) kindInLine() int32 {
 	if e.capped() {
 		return kindCapped
+	} else if e.Fenced {
+		return kindVisited
 	}
 	return e.family.kindOf(e.Nodes)
 }

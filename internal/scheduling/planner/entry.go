@@ -38,6 +38,8 @@ type Entry struct {
 	replaces bool
 	// Borrows is set, before Own, for a job that may have reservations' idle nodes.
 	Borrows bool
+	// Fenced is set, before Add, if NotBefore only waits out a silent machine.
+	Fenced bool
 	// While it is filed in the index, it is at slot in its band or, with none, among the others.
 	// It is then counted if it is among the index's priorities.
 	filed, counted bool

@@ -152,7 +152,9 @@ func (x *index) fileContender(e *Entry) {
 }
 
 func (x *index) fileOther(e *Entry, from int64) {
-	x.count(e)
+	if x.count(e); e.Fenced {
+		from = math.MinInt64
+	}
 	e.slot, x.others = int32(len(x.others)), append(x.others, other{from, e})
 }
 

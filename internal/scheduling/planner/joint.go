@@ -24,7 +24,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if from != plan.Never {
 		from -= pt.Lead()
 	}
-	pt.aimed, pt.aimedFar = from != plan.Never, m.Distant
+	pt.aimed, pt.aimedFar, pt.rough = from != plan.Never, m.Distant, m.Rough
 	if !m.Distant {
 		p.unsettle(pt)
 	}

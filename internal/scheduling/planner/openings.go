@@ -16,8 +16,9 @@ import (
 const (
 	exactParts = 4096
 	leastExact = 32
-	// mostOpenings bounds one part's list.
-	mostOpenings = 32
+	// A part lists fewOpenings, or up to mostOpenings if its joint start lies beyond those.
+	fewOpenings  = 32
+	mostOpenings = 2048
 	// A survey looks for the first workflows of the site's order up to lookAhead times as deep as it plans.
 	lookAhead = 4
 )
@@ -123,7 +124,7 @@ func (s *survey) planPart(index int) {
 		}
 		f.openings = &wire.Openings{Job: w.ID, Distant: distant}
 		if f.item.Kind != kindCapped {
-			s.findOpenings(w.Entry, f.openings)
+			s.findOpenings(w.Entry, f.openings, w.from)
 		}
 		soonest, edges := w.StartFor(s.now, s.now), f.openings.Edges
 		f.digest, f.soon = digestOf(f.openings, soonest), len(edges) > 0 && edges[0] <= soonest+int64(s.horizon)
@@ -171,7 +172,7 @@ func (s *survey) visitHeld(w waiter) {
 	lifted.spans = slices.Concat(lifted.spans, m.room)
 	if m.hope != nil {
 		o := &wire.Openings{Job: w.ID, Held: true}
-		s.over(lifted, func() { s.findOpenings(w.Entry, o) })
+		s.over(lifted, func() { s.findOpenings(w.Entry, o, m.hope.Start) })
 		s.hoped = append(s.hoped, o)
 	}
 	s.overVictims(lifted.victims, func() {
@@ -183,9 +184,18 @@ func (s *survey) visitHeld(w waiter) {
 }
 
 // findOpenings lists a part's possible starts. They count on absent nodes if it would.
-func (s *Snapshot) findOpenings(e *Entry, o *wire.Openings) {
+func (s *Snapshot) findOpenings(e *Entry, o *wire.Openings, joint int64) {
+	// A list that is cut short ends with an opening for ever, so a joint start within that may be wrong.
+	list := func(needs []plan.Need, from int64) []int64 {
+		for most := fewOpenings; ; most *= 4 {
+			edges := s.line.Openings(needs, from, s.limit(), e.Length, most)
+			if o.Distant || most == mostOpenings || len(edges) < most || joint < edges[len(edges)-1] {
+				return edges
+			}
+		}
+	}
 	first := max(s.now, e.NotBefore)
-	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
+	edges := list(e.Needs, first)
 	last := s.limit()
 	if len(edges) > 0 {
 		last = edges[0] - 1
@@ -195,7 +205,7 @@ func (s *Snapshot) findOpenings(e *Entry, o *wire.Openings) {
 	case alone != NoRoom && (with == NoRoom || alone <= with):
 		edges, o.SlipsUntil = []int64{alone}, s.loans.until
 	case with != NoRoom:
-		edges, o.SlipsUntil = s.line.Openings(d.others, with, s.limit(), e.Length, mostOpenings), s.loans.until
+		edges, o.SlipsUntil = list(d.others, with), s.loans.until
 	case len(edges) == 0 && s.loans.suffice(e):
 		if at, ok := s.loans.stock.line.Earliest(e.Needs, first, last, e.Length); ok {
 			edges, o.SlipsUntil = []int64{at}, s.loans.until

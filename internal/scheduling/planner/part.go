@@ -114,6 +114,8 @@ type part struct {
 	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
 	aimed, aimedFar bool
 	former          formerAim
+	// rough is set while that may turn out to be any later one. No lower part is quoted its nodes from then on.
+	rough bool
 	// saved is set while the host keeps it for the next leader, and reaimed while that is with an earlier joint start.
 	saved, reaimed bool
 	// reach is from its aim, and allowed is what it takes of the allowance.
@@ -150,6 +152,7 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 		pt.mostExtra.Store(math.MaxInt32)
 	}
 	pt.AllowGrace(time.Duration(spec.Grace))
+	pt.Fenced = spec.Fenced && spec.CandidateOf == 0 && spec.Reservation == ""
 	p.Own(&pt.Entry, spec.Account, spec.User)
 	pt.asHeld = p.needsAsHeld(pt)
 	var fraction float64
@@ -188,6 +191,9 @@ func (p *Planner) refile(pt *part) {
 	default:
 		from = max(from, pt.From)
 	}
+	if pt.Fenced && !pt.capped() {
+		kind = kindVisited
+	}
 	pt.SetKind(kind)
 	p.retract(&pt.Entry)
 	if pt.state == watching && pt.hold == nil && !neverLeftOut {
@@ -224,6 +230,9 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 }
 
 func (p *Planner) removePart(pt *part) {
+	if job := pt.ID; pt.Fenced { // This leader may not have seen the loss.
+		p.ExpectRerun(job, p.env.Now(), func() *Entry { return p.Part(job) })
+	}
 	pt.reach = 0
 	delete(p.parts.takes, pt.ID)
 	p.unsavePart(pt)

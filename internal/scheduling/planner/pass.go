@@ -190,6 +190,7 @@ func (p *pass) passFixed() {
 func (p *pass) visit(e *Entry) {
 	p.work += visitWork + lookWork*e.family.breadth()
 	var v visit
+	early := p.roomBeforeFence(e)
 	switch pt, before := e.part, p.ahead; {
 	case pt == nil:
 		v = p.visitJob(e)
@@ -207,6 +208,7 @@ func (p *pass) visit(e *Entry) {
 			p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
 		}
 	}
+	p.keepUntilFence(early)
 	if e.part != nil && e.part.saved {
 		p.savedAhead++
 	}

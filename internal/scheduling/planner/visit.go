@@ -127,7 +127,10 @@ func (p *pass) visitPart(pt *part) visit {
 	case own == nil:
 		own = p.keptByAlternative(pt)
 	}
-	v, _ := p.reserveJoint(p.waiter(), own)
+	v, reserved := p.reserveJoint(p.waiter(), own)
+	if pt.rough && reserved.Take != nil {
+		p.keepUndecided(Span{pt.ID, reserved.Until, plan.Never, slices.Clone(reserved.Take)})
+	}
 	return v
 }
 
