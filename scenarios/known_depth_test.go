@@ -28,6 +28,7 @@ func passedBehindALongQueue(s *stage, gap float64) error {
 	for i := range 300 {
 		s.send(1, ranked(5, job(fmt.Sprint("ahead", i), "zed", 20, on("b", 8))))
 	}
+	s.send(2, ranked(-1, job("surveyed", "cy", minute, on("b", 8), on("c", 1))))
 	s.send(5, job("first", "ann", minute, on("a", 8), on("b", 8)))
 	s.send(5+gap, job("later", "bob", day, on("a", 8), on("c", 8)))
 	s.RunUntil(40)
