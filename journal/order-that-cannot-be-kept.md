@@ -1,6 +1,6 @@
 # Order that cannot be kept
 
-Seven [known issues](../README.md#known-issues) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
+These [known issues](../README.md#known-issues) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
 Their tests stay as expected failures.
 
 ## A promise that another layout would keep
@@ -76,3 +76,23 @@ To keep the order it must go on claiming room that it cannot use yet. We tried t
 | new jobs', in hours | 7.4, 6.7, 9.3 | 8.5, 7.2, 10.2 |
 
 So everyone would wait about a tenth longer. That measures one fix, and is no proof. [A rule for only the like workflows of one owner](bugs/bug-4100-moves-out-of-order.md) costs less, and leaves the rest.
+
+## A job that slips into a promise (E70)
+
+A job J is reserved until some time, and a lower workflow W is promised its nodes from then. A silent machine delays J's start by 20 s. Or J is running, loses a node, and needs its whole limit again, as a tester showed for an urgent job (T19-14).
+
+| The cluster could | Which breaks |
+| --- | --- |
+| start J, and stop it at W's start | J's limit |
+| start J, and run W beside it | promise 2 |
+| start J, and give W up | promise 1's appointments, on all of W's clusters, for a fault that touched none of W's time. For an urgent J it also breaks "takes no promised start's nodes" |
+| keep W | the order of starts, as it does |
+
+The delay has no bound, so no slack avoids the choice. [The third was built](undecided-room.md#slips), and only traded one promise for another. Once W stands, its moving up into the idle nodes makes J's wait shorter.
+
+## A job inside a circle (E78)
+
+Everything needs all nodes of its clusters. On a the order is workflow X, job J, workflow Y. On b it is Y, job K, X. A workflow starts on both at once.
+To keep each job in its place, X must start before J, J before Y, Y before K, and K before X. So some job and some workflow start out of order, whichever workflow leads.
+
+To keep the second workflow's nodes from J does not help: J outranks Y, so Y then passes J, or nothing starts. [Three fixes](bugs/bug-1012-job-passes-the-loser-of-a-circle.md) of that kind were built, and let workflows wait half as long as jobs.

@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,4 +109,29 @@ func TestKnownAPriorityDoesNothingOnSlurm(t *testing.T) {
 	s.send(30, from(200, ranked(5, job("high", "ann", hour, on("a", 4), on("b", 1)))))
 	s.RunUntil(230)
 	knownbug.Expect(t, "E68", s.passed("high", "low"))
+}
+
+// Its second attempt needs its whole limit again, and so no longer fits before the promise.
+func TestKnownARequeuedUrgentJobWaitsForAPromiseThatLayBehindIt(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	s.send(0, limited(hour, hurried("urgent", on("a", 8))))
+	s.send(5, job("low", "dee", day, on("a", 8), on("b", 1)))
+	s.wantAt(10, "low", tuttiv1.State_STATE_PROMISED)
+	s.send(20, nodeDown("a1", 2))
+	s.RunUntil(50)
+	knownbug.Expect(t, "E70", s.passed("urgent", "low"))
+}
+
+// On a site of 128 clusters, only the first 32 parts of each are never distant.
+func TestKnownAWorkflowIsPromisedAroundADistantOnesEstimate(t *testing.T) {
+	clusters := slices.Clone(groups[1:])
+	for len(clusters) < 128 {
+		clusters = append(clusters, fmt.Sprint("x", len(clusters), "n"))
+	}
+	s := stageWith(t, clusters, 8, sim.Options{})
+	for i := range 32 {
+		s.send(3, from(9*day, ranked(9, job(fmt.Sprint("crowd", i), "cy", minute, on("b", 1), on("x3n", 1)))))
+	}
+	behindGaps(s)
+	knownbug.Expect(t, "E116", s.passed("first", "later"))
 }

@@ -130,19 +130,6 @@ func TestDrawnJobsOfAnAccountsUsersTakeTurnsUnderItsCap(t *testing.T) {
 	}
 }
 
-// The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
-func TestNoWorkflowPassesOneWhoseJointStartIsBeyondManyGaps(t *testing.T) {
-	s := newStage(t, 8, sim.Options{})
-	s.send(0, job("busy", "zed", 500, on("b", 8)))
-	s.send(1, ranked(9, job("ahead", "zed", 500, on("b", 8))))
-	for i := range 80 {
-		s.send(2, from(1000+100*float64(i), ranked(9, job(fmt.Sprint("post", i), "zed", 10, on(groups[1+i%2], 1)))))
-	}
-	s.send(5, job("first", "ann", 2*minute, on("a", 8), on("b", 8)))
-	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
-	s.wantAt(9000, "first", running)
-}
-
 // The lower one would end before the fence.
 func TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill(t *testing.T) {
 	eachKind(t, func(t *testing.T, partners []trace.Piece) {
@@ -165,4 +152,23 @@ func TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill(t *testing.T) {
 			}
 		}
 	})
+}
+
+// behindGaps runs until the last of 80 jobs has ended, each of which begins a gap.
+// The gaps on a and b never line up, so the first workflow can start only after the last. The work ahead of it on b puts off its turn.
+func behindGaps(s *stage) {
+	s.send(0, job("busy", "zed", 500, on("b", 8)))
+	s.send(1, ranked(9, job("ahead", "zed", 500, on("b", 8))))
+	for i := range 80 {
+		s.send(2, from(1000+100*float64(i), ranked(9, job(fmt.Sprint("post", i), "zed", 10, on(groups[1+i%2], 1)))))
+	}
+	s.send(5, job("first", "ann", 2*minute, on("a", 8), on("b", 8)))
+	s.send(20, job("later", "bob", day, on("a", 8), on("c", 8)))
+	s.RunUntil(9000)
+}
+
+func TestNoWorkflowPassesOneWhoseJointStartIsBeyondManyGaps(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	behindGaps(s)
+	s.wantAt(9000, "first", running)
 }

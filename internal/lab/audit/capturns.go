@@ -61,7 +61,10 @@ func (h *history) checkTurnsUnderCaps(v *Verdict) (judged int) {
 	})
 	for _, low := range plain {
 		now := low.turn()
-		// A job that begins later holds back only those that are younger than it.
+		if h.faults.during(-never, now+lag, down|cut|silent|nodeLost, nil) {
+			continue
+		}
+		// A job that begins later holds back only those that come after it.
 		if now == never || slices.ContainsFunc(capped, func(j *job) bool { return j.sent() < now && or(j.submit.Begin, -never) > now }) {
 			continue
 		}
