@@ -42,8 +42,8 @@ func TestWithRoomAJobRunsAgainSoonAfterItsMachineIsDeclaredDead(t *testing.T) {
 	}
 }
 
-// The job's reserved start is at its fence, so its other nodes are fairly lent until then.
-func TestAJobWhoseMachineIsDeclaredDeadTakesItsLentNodesAsTheyComeBack(t *testing.T) {
+// The job's reserved start is at its fence, but its other nodes are not lent until then.
+func TestAJobWhoseMachineIsDeclaredDeadGoesBeforeThoseThatCameDuringItsFence(t *testing.T) {
 	s := machines(t)
 	s.send(0, ranked(1, job("j", "ann", hour, on("a", 3))))
 	s.RunUntil(minute)
@@ -53,7 +53,7 @@ func TestAJobWhoseMachineIsDeclaredDeadTakesItsLentNodesAsTheyComeBack(t *testin
 	s.RunUntil(5 * minute)
 	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
 	s.send(s.Now(), job("next", "bob", 3*minute, on("a", 1)))
-	s.finish(10*minute).wantRerun("j", 7*minute, 7*minute+5)
+	s.finish(10*minute).wantRerun("j", 5*minute, 5*minute+5)
 }
 
 func TestACompletionStandsBehindFalseStartsThatAreHeardOfInAnyOrder(t *testing.T) {

@@ -143,7 +143,7 @@ func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 			s.send(0, high)
 			s.send(10, job("low", "bob", 24*hour, on("a", 2)))
 			s.send(10, job("lower", "bob", 24*hour, on(pieces[len(pieces)-1].Cluster, 2)))
-			s.send(3*minute+20, job("brief", "cat", minute, on("a", 3)))
+			s.send(3*minute+20, ranked(11, job("brief", "cat", minute, on("a", 3))))
 			s.RunUntil(minute)
 			s.silence(trace.Die, s.nodeOf("high", 0), 0)
 			r := s.finish(16 * minute)
