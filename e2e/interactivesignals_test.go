@@ -91,3 +91,11 @@ func TestACancelledShellRunsItsTrapAndNoOtherCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestSrunDoesNotWaitForEverOnAJobThatTheSiteHolds(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"prolog": "echo try >> log; [ $SLURM_JOB_NAME = mends -a $(wc -l < log) -gt 3 ]"})
+	s.says(0, "srun", "-p", "ash", "-t", "1", "-J", "mends", "true")
+	if said := s.says(1, "srun", "-p", "ash", "-t", "1", "-J", "never", "true"); !strings.Contains(said, "prolog") {
+		t.Errorf("it said %q", said)
+	}
+}

@@ -39,3 +39,11 @@ func TestANodeWhoseEpilogWaitsForAJobReplacesANodeOfIt(t *testing.T) {
 	s.typed(fmt.Sprint("tutti cancel ", id))
 	s.eventually("its epilog", func() bool { return s.typed("ls tidied-"+first) == "tidied-"+first })
 }
+
+func TestAnEpilogWithNoPrologIsToldTheSameOnEveryMachine(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"epilog": "echo $SLURM_JOB_NAME $SLURM_JOB_COMMENT $SLURM_JOB_NUM_NODES >> log"})
+	spec := s.spec(2, time.Minute, "$TUTTI run true")
+	spec.Name, spec.Comment = "run7", "keep"
+	s.submit(spec)
+	s.wantLog("run7 keep 2", "run7 keep 2")
+}

@@ -24,7 +24,7 @@ Model testers left these, and a model checked each. "Read" means that only the c
 | A hung try of `ready` | Fixed as [5203](bugs/bug-5203-hung-try-of-ready.md) |
 | An epilog that fails in a reboot is not repeated | Read: it ran and failed, and the drain says so |
 | A piece that ends first wipes a partner's scratch | Read: fixed with F33 |
-| Stale GPU numbers after an edit | Not checked |
+| Stale GPU numbers after an edit | Read: a prolog now has its scheduler's count |
 | `ready` commands share F115 | Fixed with that |
 | A credential that root copies is unreadable | Not checked |
 | Files in `/dev/shm` outlast a slice | Read: Tutti removes only its own. An epilog can remove the rest |

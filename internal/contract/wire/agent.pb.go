@@ -1381,13 +1381,15 @@ func (x *Window) GetPlace() uint64 {
 
 // StartShare starts a share, armed or not, within its window or never.
 type StartShare struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Share   uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
-	Job     uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Nodes   []int32                `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	Task    *Task                  `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`
-	Window  *Window                `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ForEpilog describes the job to the epilog of a share that stands by, whose own order says too little.
+	ForEpilog *StartShare `protobuf:"bytes,5200,opt,name=for_epilog,json=forEpilog,proto3" json:"for_epilog,omitempty"`
+	Share     uint64      `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Job       uint64      `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt   uint32      `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Nodes     []int32     `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Task      *Task       `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`
+	Window    *Window     `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
 	// Lease counts from window.opens. An ordinary job has none: it does not wait
 	// for the window to open, and runs to its limit.
 	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1435,6 +1437,13 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartShare) GetForEpilog() *StartShare {
+	if x != nil {
+		return x.ForEpilog
+	}
+	return nil
 }
 
 func (x *StartShare) GetShare() uint64 {
@@ -3916,9 +3925,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xfc\x02\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xb4\x03\n" +
 	"\n" +
-	"StartShare\x12\x14\n" +
+	"StartShare\x126\n" +
+	"\n" +
+	"for_epilog\x18\xd0( \x01(\v2\x16.tutti.wire.StartShareR\tforEpilog\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
@@ -4238,46 +4249,47 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	36, // 26: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 27: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 28: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	42, // 29: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	13, // 30: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	15, // 31: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	43, // 32: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	16, // 33: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	17, // 34: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	44, // 35: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	45, // 36: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	22, // 37: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	46, // 38: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	35, // 39: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	36, // 40: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	30, // 41: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	32, // 42: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	31, // 43: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	27, // 44: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	8,  // 45: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	11, // 46: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	9,  // 47: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 48: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	14, // 49: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	39, // 50: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	42, // 51: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	36, // 52: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	17, // 53: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	47, // 54: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	38, // 55: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 56: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	46, // 57: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	17, // 58: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	48, // 59: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	37, // 60: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	49, // 61: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	40, // 62: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	13, // 63: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	14, // 29: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	42, // 30: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	13, // 31: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	15, // 32: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	43, // 33: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	16, // 34: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	17, // 35: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	44, // 36: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	45, // 37: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	22, // 38: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	46, // 39: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	35, // 40: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	36, // 41: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	30, // 42: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	32, // 43: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	31, // 44: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	27, // 45: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	8,  // 46: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	11, // 47: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	9,  // 48: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 49: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	14, // 50: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	39, // 51: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	42, // 52: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	36, // 53: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	17, // 54: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	47, // 55: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	38, // 56: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 57: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	46, // 58: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	17, // 59: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	48, // 60: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	37, // 61: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	49, // 62: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	40, // 63: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	13, // 64: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

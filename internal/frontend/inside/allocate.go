@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"time"
 
@@ -133,10 +134,10 @@ func outlast(spec *tuttiv1.JobSpec, idle, attended *tuttiv1.Piece) {
 
 // enter waits for the job's script, and attends it. Leave ends the job with an exit code.
 func (a *Allocation) enter(ctx context.Context, c *client.Client, submitted *tuttiv1.Summary, pipe string) (leave func(code int), err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go a.passHolds(ctx, c, submitted.Id, cancel)
 	if a.Patience > 0 {
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx)
-		defer cancel(nil)
 		go a.losePatience(ctx, c, submitted.Id, cancel)
 	}
 	notice := time.AfterFunc(noticeAfter, func() { a.Waiting(submitted) })
@@ -166,6 +167,28 @@ func (a *Allocation) losePatience(ctx context.Context, c *client.Client, id uint
 		job, err := c.Get(asking, id)
 		if cancel(); err != nil || job.Summary.State != tuttiv1.State_STATE_RUNNING && job.Summary.Reason != jobspec.BeingPrepared {
 			end(cmp.Or(err, errors.New("the nodes are busy")))
+		}
+	}
+}
+
+// passHolds releases a job that the site holds for a lost start, since its command has not begun. It ends
+// the wait instead if that keeps happening, or a service's own script may have run.
+func (a *Allocation) passHolds(ctx context.Context, c *client.Client, id uint64, end context.CancelCauseFunc) {
+	const mostReleases, longestPause = 3, 30 * time.Second
+	hasService := slices.ContainsFunc(a.Spec.Pieces, func(piece *tuttiv1.Piece) bool { return piece.Service && piece.Script.GetText() != idleScript })
+	for began, releases := time.Now(), 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(max(noticeAfter, time.Since(began)/16), longestPause)):
+		}
+		switch job, err := c.Peek(ctx, id); {
+		case err != nil || job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
+		case hasService || releases == mostReleases:
+			end(errors.New(job.Summary.Reason))
+		default:
+			releases++
+			_, _ = c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(false), Rerun: true}) // The next look shows how that went.
 		}
 	}
 }

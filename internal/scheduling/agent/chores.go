@@ -33,6 +33,7 @@ type Chores interface {
 	// Waive drops that note, on a node that has no epilog.
 	Waive(node string)
 	// Owed returns those that earlier incarnations noted and did not see end, after any prologs of which that is true.
+	// One whose job has no task is only awaited, as is an epilog that had begun before the site ceased to have one.
 	Owed() []*wire.Chore
 	// Unsaved returns, by node, the reasons for the failures that they saw and no scheduler has saved.
 	Unsaved() map[string]string
@@ -59,6 +60,10 @@ func (a *Agent) SetChores(chores Chores) {
 		case owed.Kind == prolog && n.share == nil:
 			a.setStep([]*node{n}, tidying)
 			a.run(a.beginTask(owed, []*node{n}, a.endProlog))
+		case owed.Kind == epilog && owed.Job.Task == nil:
+			n.after = owed.Job.Job
+			a.setStep([]*node{n}, tidying)
+			a.run(a.beginTask(owed, []*node{n}, a.endEpilog))
 		case owed.Kind == epilog:
 			n.noted = !chores.Has(epilog)
 			n.owed, n.after, n.end = owed.Job, owed.Job.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End)
@@ -143,7 +148,7 @@ func (a *Agent) endTask(t *task, nodes []*node, trouble string) {
 		}
 	}
 	a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, nodes, trouble)
-	if inherited := t.Job.Job == 0; trouble == "" && t.Kind != stage && !inherited {
+	if inherited := t.Job.Task == nil; trouble == "" && t.Kind != stage && !inherited {
 		took := &wire.ChoreTime{Kind: t.Kind, Job: t.Job.Job, Nodes: indices(nodes), Took: int64(a.env.Now().Sub(t.began))}
 		a.choreTimes = append(a.choreTimes, took)
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 
 	"tutti/internal/contract/core"
@@ -45,7 +46,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		return
 	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING
-	a.owe(order, a.own(s.nodes))
+	a.owe(cmp.Or(order.ForEpilog, order), a.own(s.nodes))
 	if (order.Task.GetScript() != nil || order.Setting != nil) && a.scripts != nil {
 		s.scripted = true
 		a.timers.Stop(&s.timer)

@@ -76,6 +76,9 @@ func (s *Scripts) OpenChores(dir string, cluster *site.Cluster, log *slog.Logger
 			if owed.End != nil && owed.Boot != s.boot {
 				owed.End.Rebooted = true
 			}
+			if f.has(choreFolders[owed.Kind]) && !c.Has(owed.Kind) {
+				owed.Job.Task = nil
+			}
 			c.owed = append(c.owed, owed)
 		}
 	}

@@ -1,13 +1,16 @@
 package watchdog
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -72,4 +75,29 @@ func TestAStageInThatFailsAfterAFreezeIsNotBlamed(t *testing.T) {
 	if trouble := new(Scripts).runStageIn(t.Context(), t.TempDir(), chore, stageOrder(chore, nil), fences); !jobspec.Lost(chore.End.Outcome) {
 		t.Errorf("it is blamed: %s", trouble)
 	}
+}
+
+func TestAnEpilogIsAwaitedThoughTheSiteNoLongerHasOne(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("site.toml", []byte("name = 's'\n[[cluster]]\nname = 'a'\nnodes = [{names = 'n1', cpus = 2, memory = '8G'}]\n"))
+	dir := t.TempDir()
+	node := folder(filepath.Join(dir, nodePrefix+"n1"))
+	owed := &wire.Chore{Kind: wire.Chore_KIND_EPILOG, Node: "n1", Job: &wire.StartShare{Job: 7, Task: &wire.Task{}}}
+	if err := errors.Join(err, os.Mkdir(string(node), 0o700), node.write(owedFile, owed, false)); err != nil {
+		t.Fatal(err)
+	}
+	keeper, lockErr := programRun{folder: folder(node.path(choreFolders[owed.Kind]))}.lock()
+	ended := make(chan struct{}, 2)
+	chores, err := (&Scripts{background: func(work, _ func()) { go func() { work(); ended <- struct{}{} }() }}).OpenChores(dir, config.Group(1), unlogged)
+	if err := errors.Join(lockErr, err); err != nil {
+		t.Fatal(err)
+	}
+	agent.New(coretest.NewEnv(0), config.Group(1), 1, nil).SetChores(chores)
+	select {
+	case <-ended:
+		t.Fatal("the agent is done with it while it runs")
+	case <-time.After(time.Second):
+	}
+	keeper.Close()
+	<-ended
 }
