@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/plan"
 )
 
 // mostLate bounds the late seats of a line that others are held back for, and the seats that others may pass.
@@ -100,11 +99,7 @@ func (p *Planner) roomUnder(q *quota) *capRoom {
 		return r
 	}
 	for _, l := range q.later.lines {
-		for _, s := range l.seats[:min(len(l.seats), mostLate)] {
-			if from := p.lateUntil(s.Entry); from != plan.Never {
-				r.claims = append(r.claims, lateClaim{s, from, s.takes()}, lateClaim{s, from + s.Length, -s.takes()})
-			}
-		}
+		r.claims = append(r.claims, p.claimsOf(l.seats[:min(len(l.seats), q.Nodes+mostLate)])...)
 	}
 	slices.SortStableFunc(r.claims, func(a, b lateClaim) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.nodes, b.nodes)) })
 	return r

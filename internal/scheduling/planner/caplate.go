@@ -67,3 +67,17 @@ func (p *Planner) barredHere(pt *part) int64 {
 	}
 	return until
 }
+
+// claimsOf returns those of some late seats of a line. Neighbours that are alike, as an array's tasks are, make one claim.
+func (p *Planner) claimsOf(seats []*seat) (claims []lateClaim) {
+	for _, s := range seats {
+		switch from, n := p.lateUntil(s.Entry), len(claims); {
+		case from == plan.Never:
+		case n > 0 && claims[n-2].at == from && claims[n-1].at == from+s.Length && claims[n-1].seat.priority == s.priority:
+			claims[n-2].nodes, claims[n-1].nodes = claims[n-2].nodes+s.takes(), claims[n-1].nodes-s.takes()
+		case n < 2*mostLate:
+			claims = append(claims, lateClaim{s, from, s.takes()}, lateClaim{s, from + s.Length, -s.takes()})
+		}
+	}
+	return claims
+}
