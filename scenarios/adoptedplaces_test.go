@@ -150,3 +150,38 @@ func TestALostJobOrArrayIsCancelledAndThenSaidToBe(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatWasStartingAtTheBackupGoesOn(t *testing.T) {
+	s, shards := sharded(t, 3)
+	s.RunUntil(16.5)
+	s.silence(trace.Isolate, "a3", 1.5)
+	s.restore("a", 17.5, 60, 65)
+	s.RunUntil(59)
+	before := shards()
+	s.RunUntil(100)
+	if after := shards(); after != before {
+		t.Errorf("it was on %s, and is now on %s", before, after)
+	}
+}
+
+func TestAReplacementThatWasStagingInAtTheBackupStaysInItsJob(t *testing.T) {
+	s, shards := sharded(t, 3)
+	s.send(30, nodeDown("a2", hour))
+	s.restore("a", 31, 60, 65)
+	s.RunUntil(100)
+	if nodes, busy := shards(), s.status("a").Classes[0].Busy; nodes != "[a1 a4 a3]" || busy != 3 {
+		t.Errorf("it is on %s, with %d nodes busy", nodes, busy)
+	}
+}
+
+func TestAnAttemptThatFollowedOneOnASilentMachineGoesOnThroughARestore(t *testing.T) {
+	s := machines(t)
+	s.send(1, job("j", "ann", hour, on("a", 1)))
+	s.RunUntil(10)
+	s.silence(trace.Isolate, s.nodeOf("j", 0), 25*minute)
+	s.restore("a", 6*minute, 20*minute, 20*minute+5)
+	s.wantAt(6*minute, "j", pending)
+	s.wantAt(19*minute, "j", running)
+	s.send(22*minute, fault(trace.Kill, "a", trace.Leader, 5))
+	s.wantAt(30*minute, "j", running)
+}

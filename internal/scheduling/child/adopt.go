@@ -52,11 +52,12 @@ func (c *Child) noteFind(id uint64) {
 	}
 	j.row.Unseen = cmp.Or(j.row.Unseen, fleet.StartRank(j.row.Attempt, 0))
 	if run := c.runOf(j); run != nil {
-		c.supersede(j.row, run, find)
+		c.supersede(j.row, run, find.ID)
 	}
 	if j = c.jobs.get(id); j == nil || j.row.Until != 0 {
 		return
 	}
+	c.fleet.Outdate(id, min(j.row.Attempt, find.ID.Attempt-1))
 	if j.row.Unseen != find.Rank || j.row.Attempt <= find.ID.Attempt {
 		c.change(j, func(j *job) {
 			c.unprepare(j)
@@ -69,14 +70,23 @@ func (c *Child) noteFind(id uint64) {
 }
 
 // supersede ends the run that the backup has. No node was lost, so its history says only what is known.
-func (c *Child) supersede(row *rows.ChildJob, run *fleet.Run, by *fleet.Find) {
+func (c *Child) supersede(row *rows.ChildJob, run *fleet.Run, by fleet.RunID) {
 	history := slices.Clone(row.History)
 	c.fleet.Supersede(run, by)
 	if j := c.jobs.get(row.Id); j != nil && row.Until == 0 {
-		if row.History = history; by.ID != run.ID {
+		if row.History = history; by != run.ID {
 			c.note(j, "requeued: after the backup that was restored")
 		}
 		c.saveJob(j)
+	}
+}
+
+// forgetStart drops a backup's run if that was about to start, which it must not do now. If it did, it is found like any later one.
+func (c *Child) forgetStart(j *job) {
+	row, run := j.row, c.runOf(j)
+	if run != nil && run.Starting() != 0 {
+		row.Unseen = run.Starting()
+		c.supersede(row, run, run.ID)
 	}
 }
 
@@ -133,6 +143,7 @@ func (c *Child) adoptFind(j *job, find *fleet.Find) {
 	}
 	row.Ticket, row.Until, row.Restored, row.Unseen = ticket, int64(start), true, find.Rank+1
 	row.Attempt, row.FalseStarts = find.ID.Attempt, min(find.FalseStarts, find.ID.Attempt-1)
+	row.Fence, row.Unheard = 0, "" // It would not have been started before that had passed.
 	c.note(j, "found on its nodes after a restore")
 	j = c.redescribe(j)
 	task, _ := c.taskOf(j)

@@ -168,9 +168,6 @@ func (c *Child) Start() {
 			run := c.fleet.Run(j.runID())
 			c.redateLaunch(j, run)
 			c.followJob(j, run)
-			if j.row.Restored && run.Status.GetStarted() == 0 {
-				c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_NODE_FAILURE) // It must not start now.
-			}
 		}
 	}
 	if !c.state.PartsWait {
@@ -180,6 +177,11 @@ func (c *Child) Start() {
 	c.restoreHolds(savedLots)
 	c.planner.Reserve(c.keeper.rows)
 	c.lobby.Start()
+	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
+		if j := c.jobs.get(id); j != nil && j.row.Restored {
+			c.forgetStart(j)
+		}
+	}
 	c.followMachines()
 	now, c.loaded = now.Add(-c.loaded.waited), loadedRows{}
 	c.planner.Start()

@@ -56,7 +56,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
 	case fleet.Owns(key):
-		if job, err := fleet.JobOf(key, value); err != nil || job != 0 && core.GroupOf(job) == core.ParentGroup {
+		if job, err := fleet.JobOf(key, value); err != nil || job != 0 && core.GroupOf(job) == core.ParentGroup || fleet.AwaitsOrder(key, value) {
 			return value, false, err
 		}
 		value, err = fleet.Restore(key, value, r.Now)

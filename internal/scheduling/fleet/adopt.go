@@ -11,14 +11,15 @@ import (
 )
 
 // Supersede ends a run of which a later start has been found. No scheduler orders one while a share of the last may be running.
-func (f *Fleet) Supersede(r *Run, by *Find) {
+// It also ends one that is Starting, by its own id.
+func (f *Fleet) Supersede(r *Run, by RunID) {
 	for _, s := range slices.Clone(r.shares) {
 		if s.row.Kept {
 			continue
 		}
 		f.dropInquiry(s)
 		f.retire(s)
-		if by.ID != r.ID { // Otherwise the run that is adopted is charged from the attempt's start.
+		if by != r.ID { // Otherwise the run that is adopted is charged from the attempt's start.
 			f.charge(s, s.lastedInTouch())
 		}
 	}
@@ -34,6 +35,31 @@ func (f *Fleet) Supersede(r *Run, by *Find) {
 	f.stopShares(r)
 	f.progress(r)
 	f.finish()
+}
+
+// Starting returns the rank of a start that a backup's run had yet to make, or to hear of, or else zero.
+func (r *Run) Starting() uint64 {
+	switch {
+	case r.decided():
+		return 0
+	case r.Status.Started == 0:
+		return r.Rank()
+	case !r.row.Restored || r.row.RestartBy == 0:
+		return 0
+	case r.lead != nil && r.lead.joining() && r.lead.mayStart():
+		return r.Rank()
+	}
+	return r.Rank() + 1
+}
+
+// Outdate says that a start has been found after a job's attempts up to one. It is no double of those that were lost.
+func (f *Fleet) Outdate(job uint64, last uint32) {
+	for attempt := last; attempt > 0 && f.hasRun(job); attempt-- {
+		if r := f.runs[RunID{Job: job, Attempt: attempt}]; r != nil && r.Status.Ended != 0 {
+			f.discount(r)
+			r.superseded = true
+		}
+	}
 }
 
 // MayAdopt reports whether a find has started, with its script if it has one, on machines that are in touch and nodes that no other run has.

@@ -149,6 +149,7 @@ func (f *Fleet) Start() {
 	for _, r := range f.loaded {
 		r.decidedAt = now
 		r.adoptScript()
+		f.numberOldRun(r)
 		f.noteSilence(r)
 		f.reviewSoon(r)
 	}

@@ -10,6 +10,24 @@ import (
 
 // A node keeps the number under which it has staged in, through replacements and restores.
 
+// numberOldRun gives one of formats 1 to 6 the numbers that its script sees.
+func (f *Fleet) numberOldRun(r *Run) {
+	if r.row.Numbered != nil || !r.row.Scripted || !r.stagesRecruits() || r.Status.Started == 0 || r.over() {
+		return
+	}
+	r.row.Numbered = f.nodesIn(r)
+	for _, v := range r.openVacancies() {
+		r.row.Numbered = append(r.row.Numbered, v.Node)
+	}
+	for _, s := range r.shares {
+		if s.waitsToReplace() && !s.hasLeft() {
+			r.row.Numbered = append(r.row.Numbered, *s.row.Recruit.Replaces)
+		}
+	}
+	r.row.Numbered = slices.DeleteFunc(r.row.Numbered, func(n int32) bool { return n == unknownNode })
+	f.save(r)
+}
+
 // keepNumbers saves those that recruits have inherited, once they have started.
 func (f *Fleet) keepNumbers(r *Run) {
 	for _, s := range r.shares {

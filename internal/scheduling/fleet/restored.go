@@ -24,6 +24,12 @@ func Restore(key core.Key, value []byte, now core.Time) ([]byte, error) {
 	return proto.Marshal(row)
 }
 
+// AwaitsOrder reports whether a row is a replacement's that had yet to be told to start. A restore drops it: if it did, it is found.
+func AwaitsOrder(key core.Key, value []byte) bool {
+	row := &rows.FleetShare{}
+	return key.Table() == shareTable && proto.Unmarshal(value, row) == nil && (&share{row: row}).waitsToReplace()
+}
+
 // A run is taken to have had no more signals than signalsAtOnce, and signalsEachSecond since its start.
 const signalsAtOnce, signalsEachSecond = 1 << 16, 64
 

@@ -51,7 +51,7 @@ func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, end *wire.Re
 	case heard && end.Lingers:
 	case heard:
 		m := &wire.Forget{Job: job, Attempt: attempt, ChargedUntil: int64(chargedUntil)}
-		if r.dying[job].GetAttempt() == attempt && len(end.Pieces) > 0 && !l.remote() && !r.env.Faultless() {
+		if d := r.dying[job]; d.GetAttempt() == attempt && d.GetState() != tuttiv1.State_STATE_COMPLETED && len(end.Pieces) > 0 && !l.remote() && !r.env.Faultless() {
 			m.End = end
 		}
 		r.sendForget(l, m)
