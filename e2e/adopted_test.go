@@ -226,3 +226,23 @@ func TestAnAdoptedJobsNodesKeepTheirNumbersAfterManyReplacements(t *testing.T) {
 		})
 	}
 }
+
+func TestAScriptThatWasDueToRestartAtTheBackupGoesOn(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("1m"))
+	sh.run(0, "drain", "ash4")
+	spec := s.spec(3, time.Hour, countsItsStarts)
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	s.nodesNow(id)
+	s.awaitStarts(id, 1)
+	s.loseForGood(sh, 1)
+	s.awaitEvent(id, "lost ash1")
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "resume", "ash4")
+	s.awaitStarts(id, 2)
+	s.restoreAlone(sh, "ash")
+	s.awaitAdoption(id)
+	s.touch(fmt.Sprint("end", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.awaitStarts(id, 2)
+}

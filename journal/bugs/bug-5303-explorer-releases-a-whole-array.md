@@ -8,4 +8,4 @@
 
 **Fix.** The explorer does so too. The judge is unchanged.
 
-**Test.** That seed.
+**The seed still fails,** now on the audit's rule for dependencies. By its log, each predecessor had completed before its dependent began. The audit takes one that the restore holds, or that an admin has run again, as not having ended. We left that rule as it is.
