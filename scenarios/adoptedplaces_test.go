@@ -152,16 +152,13 @@ func TestALostJobOrArrayIsCancelledAndThenSaidToBe(t *testing.T) {
 }
 
 func TestAJobThatWasStartingAtTheBackupGoesOn(t *testing.T) {
-	s, shards := sharded(t, 3)
-	s.RunUntil(16.5)
-	s.silence(trace.Isolate, "a3", 1.5)
-	s.restore("a", 17.5, 60, 65)
-	s.RunUntil(59)
-	before := shards()
-	s.RunUntil(100)
-	if after := shards(); after != before {
-		t.Errorf("it was on %s, and is now on %s", before, after)
-	}
+	s := machines(t)
+	s.send(1, notBefore(10, job("j", "ann", hour, on("a", 4))))
+	s.restore("a", 10.3, 60, 65)
+	s.RunUntil(9.9)
+	s.silence(trace.Isolate, "a3", 1)
+	s.wantAt(59, "j", running)
+	s.wantAt(100, "j", running)
 }
 
 func TestAReplacementThatWasStagingInAtTheBackupStaysInItsJob(t *testing.T) {
