@@ -129,6 +129,9 @@ func (f *Fleet) inProlog(b *Berth) (count int) {
 func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
 	job := &wire.StartShare{Job: id.Job, Attempt: id.Attempt, Task: task}
 	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(nodes), Dir: task.Script.GetDir(), WithSlices: f.cluster.HasSlices()}
+	if len(nodes) > 0 {
+		job.Setting.Gpus, job.Setting.NodeGpus = int32(f.cluster.Classes[f.cluster.Nodes[nodes[0]].Class].GPUs), f.unlikeGPUs(nodes)
+	}
 	return job
 }
 

@@ -185,8 +185,7 @@ func (f *Fleet) describeStageIn(id RunID, task *wire.Task, numbered []int32) *wi
 		script.Text = ""
 	}
 	setting := job.Setting
-	setting.Cpus, setting.NodeGpus = f.cpus(numbered), f.unlikeGPUs(numbered)
-	setting.Gpus = int32(f.cluster.Classes[f.cluster.Nodes[numbered[0]].Class].GPUs)
+	setting.Cpus = f.cpus(numbered)
 	if slices.Min(setting.Cpus) == slices.Max(setting.Cpus) {
 		setting.Cpus = setting.Cpus[:1]
 	}
