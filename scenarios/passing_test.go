@@ -172,3 +172,25 @@ func TestNoWorkflowPassesOneWhoseJointStartIsBeyondManyGaps(t *testing.T) {
 	behindGaps(s)
 	s.wantAt(9000, "first", running)
 }
+
+func TestAPartnerLendsNoNodesOfAFencedWorkflow(t *testing.T) {
+	t.Parallel()
+	text := "name = 'stage'\n"
+	for _, name := range groups[1:] {
+		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 1\n[[cluster.nodes]]\nnames = '%[1]s[1-4]'\ncpus = 1\nmemory = '1G'\n", name)
+	}
+	config, err := site.Parse("stage.toml", []byte(text+twoSites))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for lost, other := range []string{"b", "a"} {
+		s := stageOf(t, config, sim.Options{Full: true, OtherUsers: []string{"ann"}})
+		s.send(1, job("j", "ann", hour, on("a", 3), on("b", 3)))
+		s.send(10, job("low", "ann", 5*minute, on(other, 2)))
+		node := expandList(t, s.wantAt(140, "j", running).Nodes[lost])[1]
+		s.silence(trace.Die, node, 0)
+		s.RunUntil(320)
+		ask[*tuttiv1.DrainResponse](s, node[:1], &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+		s.wantAt(335, "j", running)
+	}
+}

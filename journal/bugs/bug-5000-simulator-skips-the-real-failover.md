@@ -13,5 +13,5 @@ One scenario began to fail. Over 30 timings it fails in 27, and in 25 without th
 A later workflow is promised a start around an earlier one's rough estimate, though the exact survey has just arrived.
 
 **That fix.** An aim now says if it rests on a rough estimate. The true start may then be any later one, so until a survey has told of it, the part's nodes count as taken from that estimate on, in every lower quote.
-The parent does the same for quotes that were made before the aim. A lower workflow that would overlap waits for the survey, and up to 30 s more. A partner's cluster is not told, and an estimate that is too late is not allowed for.
+The parent does the same for quotes that were made before the aim. A lower workflow that would overlap waits for the survey, and up to 30 s more. The mark lapses after 15 minutes. An estimate that is too late is not allowed for.
 The test is `TestNoWorkflowPassesOneThatCameJustBeforeItBehindALongQueue`.

@@ -9,6 +9,6 @@ Holds are also moved to make room when the fence is lifted, and not only by the 
 
 **Cost.** As many nodes as the job needs may idle for up to 12 minutes, unless a higher job wants them.
 
-**Still open.** A partner's cluster is not told of the fence, and lends as before.
+A host does this for a guest only if the fence is as near as a start may slip, so that no home can idle its nodes for long.
 
-**Test:** `TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill`.
+**Test:** `TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill`, `TestAPartnerLendsNoNodesOfAFencedWorkflow`.

@@ -10,3 +10,4 @@ The greedy searches still go first, since this one moves a node at a time.
 **What stays.** The question is [NP-complete](../order-that-cannot-be-kept.md#a-promise-that-another-layout-would-keep), so any bound misses some layout.
 
 **Test:** `TestAWindowDropsNoHoldThatSeveralChainsOfMovesKeep`.
+`TestKnownADrainDropsAHoldThatHundredsOfMovesWouldKeep` is expected to fail.

@@ -9,3 +9,4 @@
 **Still open.** A reservation's job keeps to that reservation's room, which is chosen without regard to the queue. A hold spares only the first 512 entries.
 
 **Test:** `TestNoHoldThatADrainMovesTakesAWaitingJobsNode`.
+`TestKnownAMovedHoldTakesTheNodeOfAJobDeepInTheQueue` is expected to fail.

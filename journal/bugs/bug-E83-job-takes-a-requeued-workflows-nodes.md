@@ -12,3 +12,4 @@
 and promise 4 then has the narrow job start. A longer wait only moves the moment. A new leader takes neither wait over.
 
 **Test:** `TestNoJobTakesTheNodesOfAWorkflowThatIsAboutToBeRequeued`.
+`TestKnownANarrowJobTakesTheNodesOfAPieceThatEndsSecondsBeforeAnother` is expected to fail.

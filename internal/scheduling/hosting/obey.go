@@ -194,6 +194,7 @@ func (l *link) aim(m *wire.Aims) {
 			if aim.Tier != 0 {
 				aim.Tier = max(aim.Tier, g.ways[aim.Job].tier, 1)
 			}
+			aim.Rough = aim.Rough && l.env.Now() < core.Time(g.row.Part.Submitted).Add(mostSlip)
 			aim.SlipsUntil, aims.Parts = l.soon(aim.SlipsUntil), append(aims.Parts, aim)
 		}
 	}

@@ -37,7 +37,7 @@ func (p *Planner) tryDeepIfDue(now core.Time) {
 	p.env.Background(func() {
 		for e := t.next(); e != nil && t.outranks(t.item.Priority); e = t.next() {
 			if e.part == nil {
-				t.plaintiffs = append(t.plaintiffs, plaintiffOf(t.waiter(), t.now))
+				t.plaintiffs = append(t.plaintiffs, plaintiff{waiter: t.waiter(), priority: t.item.Priority, isJob: true, displacesAt: t.now})
 			} else if pl, waits := parts[e.part]; waits {
 				t.plaintiffs = append(t.plaintiffs, pl)
 			}

@@ -24,7 +24,10 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if from != plan.Never {
 		from -= pt.Lead()
 	}
-	pt.aimed, pt.aimedFar, pt.rough = from != plan.Never, m.Distant, m.Rough
+	pt.aimed, pt.aimedFar = from != plan.Never, m.Distant
+	if pt.roughUntil = 0; m.Rough {
+		pt.roughUntil = p.env.Now().Add(longestSurveyGap)
+	}
 	if !m.Distant {
 		p.unsettle(pt)
 	}

@@ -141,7 +141,7 @@ func (p *Planner) Redescribe(job uint64) (changed *Hold, done bool) {
 			from += was.Lead()
 		}
 		reach := max(0, was.reach-int64(was.Margins().Tail)) // As the parent gave it.
-		p.Aim(&wire.Aim{Job: job, Start: from, Tier: int64(was.Tier), Distant: was.aimedFar, Rough: was.rough, SlipsUntil: was.slipsUntil, Reach: reach, BarredUntil: was.barredUntil})
+		p.Aim(&wire.Aim{Job: job, Start: from, Tier: int64(was.Tier), Distant: was.aimedFar, Rough: p.env.Now() < was.roughUntil, SlipsUntil: was.slipsUntil, Reach: reach, BarredUntil: was.barredUntil})
 	}
 	return nil, true
 }

@@ -114,8 +114,8 @@ type part struct {
 	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
 	aimed, aimedFar bool
 	former          formerAim
-	// rough is set while that may turn out to be any later one. No lower part is quoted its nodes from then on.
-	rough bool
+	// Until roughUntil that may turn out to be any later one, so no lower part is quoted its nodes for later.
+	roughUntil core.Time
 	// saved is set while the host keeps it for the next leader, and reaimed while that is with an earlier joint start.
 	saved, reaimed bool
 	// reach is from its aim, and allowed is what it takes of the allowance.

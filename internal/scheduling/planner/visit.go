@@ -128,7 +128,7 @@ func (p *pass) visitPart(pt *part) visit {
 		own = p.keptByAlternative(pt)
 	}
 	v, reserved := p.reserveJoint(p.waiter(), own)
-	if pt.rough && reserved.Take != nil {
+	if p.now < int64(pt.roughUntil) && reserved.Take != nil {
 		p.keepUndecided(Span{pt.ID, reserved.Until, plan.Never, slices.Clone(reserved.Take)})
 	}
 	return v
