@@ -7,7 +7,8 @@
 **Fix.** One is kept for each 8, up to four, and to 4% of the kind.
 
 **Cost.** Up to three more nodes of a kind idle while such pieces run.
-BENCH
+On seeds 5101 to 5105 of `narrow-wide-bursts`, 98.84% were busy before, and 98.56% after. No replacement was late in either, so only the test shows the gain.
+
 **What stays.** More nodes can fail than any pool has. On a full cluster the next must then come from another user's running job, which Tutti never stops for that, or from a larger pool, which would strand more than the brief's 5%.
 
 **Test:** `TestFourNodesOfANarrowPieceThatFailTogetherAreReplacedAtOnce`. `TestKnownNodesThatFailTogetherAreNotReplacedInTime` is expected to fail.

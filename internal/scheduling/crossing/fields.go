@@ -11,14 +11,14 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced:stays home:stays deadline:time reservation:stays evicts`,
+		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job final`,
 	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
-	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant rough:stays barred_until:time`,
+	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant rough barred_until:time`,
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
