@@ -154,7 +154,7 @@ func (g *guest) queue(part *wire.Part) *way {
 	if begin := g.row.Part.Begin; time.Duration(part.Begin-begin).Abs() <= core.MaxOffsetError {
 		part.Begin = begin // It was only converted afresh. To the child a part with another would be new, and lose its aim.
 	}
-	part.Fenced = part.Fenced && part.Begin == g.link.soon(part.Begin)
+	part.Fenced = part.Fenced && part.Begin == g.soon(part.Begin)
 	if deadline := g.row.Part.Deadline; time.Duration(part.Deadline-deadline).Abs() <= core.MaxOffsetError {
 		part.Deadline = deadline // As above.
 	}
