@@ -218,3 +218,12 @@ func (r *Run) versionAfter(last uint32) uint32 {
 	}
 	return last + 1
 }
+
+// putOffRoster does so, and reports it, while agents that have yet to report may have recruits of a restored run. A roster without those would end their steps.
+func (f *Fleet) putOffRoster(r *Run) bool {
+	unsure := !f.Settled() && r.replaces() && r.row.Signals.GetCount() >= signalsAtOnce
+	if unsure {
+		f.timers.Set(&r.lateRoster, f.env.Now().Add(recruitPause), func() { f.sendRoster(r) })
+	}
+	return unsure
+}

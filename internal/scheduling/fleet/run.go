@@ -66,6 +66,8 @@ type Run struct {
 	queued, thawing bool
 	// superseded is set if it is ending because a later start has been found, which is then no double of it.
 	superseded bool
+	// lateRoster is pending while its roster is put off.
+	lateRoster timers.Timer
 	// asking is set while orders to arm wait for their turns.
 	asking bool
 	// renamed is set while the run is in the fleet's list, and releasing while its kept shares are being retired.
