@@ -907,6 +907,8 @@ type Part struct {
 	AllPieces int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
 	// Deadline is the job's, for such a parent too.
 	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Longest is set with it, to the longest limit of any of the workflow's pieces.
+	Longest int64 `protobuf:"varint,5400,opt,name=longest,proto3" json:"longest,omitempty"`
 	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
 	Home int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
 	// Fenced says that begin is when the last attempt has surely stopped. Word of its machine may lift that at any moment.
@@ -1109,6 +1111,13 @@ func (x *Part) GetAllPieces() int32 {
 func (x *Part) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Part) GetLongest() int64 {
+	if x != nil {
+		return x.Longest
 	}
 	return 0
 }
@@ -5096,7 +5105,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xc9\x05\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xe4\x05\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5125,7 +5134,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"was_booked\x18\xc3\x03 \x01(\bR\twasBooked\x12\x1e\n" +
 	"\n" +
 	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
-	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x13\n" +
+	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x19\n" +
+	"\alongest\x18\x98* \x01(\x03R\alongest\x12\x13\n" +
 	"\x04home\x18\xea\x05 \x01(\x05R\x04home\x12\x17\n" +
 	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fenced\"f\n" +
 	"\vSharedOrder\x12#\n" +

@@ -128,7 +128,7 @@ func (s Settings) leadWith(a allowance) time.Duration {
 func (v *view) lead(spec *wire.Part) time.Duration {
 	a := v.allowance(spec)
 	lead := v.leadAllowing(spec, a)
-	if left := core.Time(spec.Deadline-spec.Limit).Sub(ceil(v.at)) - agreeTime; spec.Deadline != 0 && left < lead {
+	if left := core.Time(spec.Deadline-max(spec.Limit, spec.Longest)).Sub(ceil(v.at)) - agreeTime; spec.Deadline != 0 && left < lead {
 		return max(left.Truncate(time.Second), v.leadAllowing(spec, allowance{prolog: a.leastProlog, epilog: a.leastEpilog}))
 	}
 	return lead

@@ -31,6 +31,9 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 	if spec.Grace != nil {
 		task.Grace = new(int64(GraceOf(spec)))
 	}
+	if task.Abroad {
+		task.Longest = int64(core.DurationOf(LongestLimit(spec)) + GraceOf(spec))
+	}
 	if task.Script != nil {
 		// The indices may be long, and only a script's environment shows them.
 		task.Array, task.Gid = spec.Array, task.Script.Gid

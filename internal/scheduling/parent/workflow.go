@@ -156,6 +156,9 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		parts[i].wire.Pieces = append(parts[i].wire.Pieces, jobspec.WithoutScript(piece))
 	}
 	for _, pt := range parts {
+		if spec.Deadline != 0 {
+			pt.wire.Longest = int64(core.DurationOf(jobspec.LongestLimit(spec)))
+		}
 		for _, limit := range jobspec.Limits(spec, pt.wire.Pieces) {
 			pt.wire.Limits = append(pt.wire.Limits, int64(core.DurationOf(limit)))
 		}
