@@ -72,6 +72,14 @@ func TestBridgeLetsNoGuessAtItsLeadFailADeadline(t *testing.T) {
 	s.wantFirstStartKept(s.submit(spec).Id)
 }
 
+func TestBridgeKnowsThatAPieceElsewhereIsLonger(t *testing.T) {
+	home, coast, _ := newBridgedHost(t, "Prolog=/bin/true", "Epilog=/bin/true")
+	spec := home.across(coast, "true", "true")
+	spec.Limit, spec.Pieces[1].Limit = 600, 300
+	spec.Deadline = float64(time.Now().Add(home.ahead + 14*time.Minute).Unix())
+	home.finish(home.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+}
+
 func TestBridgeKnowsAGuestsDeadline(t *testing.T) {
 	home, coast, _ := newBridgedHost(t, "Prolog=/bin/true", "Epilog=/bin/true")
 	spec := home.across(coast, "true", "true")

@@ -89,7 +89,7 @@ func (h *hearing) parted(sites ...string) (all spans) {
 func (h *hearing) leaderless(sites []string) (all spans) {
 	for _, fault := range h.Faults {
 		if slices.Contains(sites, path.Dir(fault.Note)) {
-			all = append(all, span{fault.From, fault.To})
+			all = append(all, span{fault.From, min(fault.To, fault.From+failover+recovery)})
 		}
 	}
 	return all

@@ -113,6 +113,10 @@ var tallTales = []struct {
 		f.fault(record.Fault{Kind: record.Cut, Procs: []string{"north"}, Others: record.PartnersOf("north"), To: 36})
 	}},
 	{onlyAway, func(f tale) { f.see(record.Get, 0, 105, record.Unsure) }},
+	{onlyAway, func(f tale) {
+		f.see(record.Get, 0, 105, record.Unsure)
+		f.fault(record.Fault{Kind: record.Kill, Note: "south/parent-replica-1", From: 90, To: 110})
+	}},
 	{visited, func(f tale) { f.call(record.Exec, 101) }},
 	{visited, func(f tale) { f.call(record.Exec, 101).Said = "word0 root" }},
 	{visited, func(f tale) { f.call(record.Output, 101).Said = "word1 nobody" }},

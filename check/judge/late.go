@@ -21,11 +21,11 @@ func (t *trial) judgeLateStarts() {
 	}
 }
 
-// backlog is how long the unfinished jobs of some time would fill the busiest of a job's clusters, if all ran to their limits.
+// backlog is how long the jobs ahead at some time would fill the busiest of a job's clusters, if all ran to their limits.
 func (t *trial) backlog(j *job, at float64) (longest float64) {
 	seconds := map[string]float64{}
 	for _, other := range t.jobs {
-		if other.end.Submitted > at || record.Finished(other.end.State) && other.end.Ended < at {
+		if other.end.Submitted > at || record.Finished(other.end.State) && other.end.Ended < at || !other.mayBeAhead(j, at) {
 			continue
 		}
 		for _, piece := range other.Pieces {
@@ -36,4 +36,21 @@ func (t *trial) backlog(j *job, at float64) (longest float64) {
 		longest = max(longest, seconds[cluster]/float64(len(record.NodesOf(cluster))))
 	}
 	return longest
+}
+
+// mayBeAhead reports whether an unfinished job was running or promised at some time, or may have ranked above another.
+func (j *job) mayBeAhead(other *job, at float64) bool {
+	switch {
+	case j == other,
+		slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.launch <= at }),
+		slices.ContainsFunc(j.end.History, func(e record.Event) bool { return e.T != 0 && e.At <= at }):
+		return true
+	case j.Held && j.firstSent(record.Release) > at:
+		return false
+	case j.end.Started != 0 && j.end.Started <= at, j.Urgent, j.firstSent(record.Priority) <= at:
+		return true
+	case j.Priority != other.Priority:
+		return j.Priority > other.Priority
+	}
+	return j.owner != other.owner || j.Account != other.Account || j.end.Submitted <= other.end.Submitted+slack
 }

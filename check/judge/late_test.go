@@ -18,6 +18,8 @@ func TestTheUsersStayOnOnlyForAFixedStartBehindABacklog(t *testing.T) {
 	onlyIf(t, backlogged, func(f *forge) { f.stayOn(); f.ask("plain").Limit = 900 }, map[string]func(*forge){
 		"it could move":       func(f *forge) { f.ask("flow").Fixed = false },
 		"the work had ended":  func(f *forge) { f.end(plain).Ended = 90 },
+		"the work was held":   func(f *forge) { f.ask("plain").Held = true },
+		"the work was lower":  func(f *forge) { f.ask("flow").Priority = 1 },
 		"the work came later": func(f *forge) { f.end(plain).Submitted = 92 },
 	})
 }

@@ -17,6 +17,11 @@ var survivorForgeries = []forgery{
 	{reallyRuns, func(f *forge) { f.survive(record.Replace); f.see(90, plain, record.Running) }},
 	{reallyQueued, func(f *forge) { f.survive(record.Replace).Ended = 120; f.see(110, plain, record.Pending) }},
 	{notEarly, func(f *forge) { f.survive(record.Replace).Ended = 120; f.see(110, plain, record.Completed) }},
+	// The history repeats each of these wrong answers.
+	{reallyRuns, func(f *forge) { f.survive(record.Replace).Ended = 130; f.see(125, plain, record.Running) }},
+	{reallyRuns, func(f *forge) { f.survive(record.Replace).History[0].At = 82; f.see(85, plain, record.Running) }},
+	{reallyQueued, func(f *forge) { f.survive(record.Replace).History[0].At = 102; f.see(101, plain, record.Pending) }},
+	{notEarly, func(f *forge) { f.survive(record.Replace).Ended = 100.5; f.see(101, plain, record.Completed) }},
 	{toldLoss, func(f *forge) {
 		f.ask("plain").Preemptible, f.ask("flow").Urgent = true, true
 		f.survive(record.Replace).History[2] = record.Event{At: 101, Text: "requeued: it was preempted"}

@@ -12,6 +12,9 @@
 
 **After the pilot.** Nobody answered a far piece once the pilot had gone, so its reader hung, and so did any new connection. The bridge's machine now says that the piece has gone, and they are reset.
 
-**Still open.** An outage that outlasts the sender's wait loses the bytes, and the reader is reset. `TestACompletedScriptsBytesOutlastAnyOutage` is expected to fail.
+**A reader with a longer limit** could outlast that wait. The sender now waits for the workflow's longest limit and an hour, after which nobody is left to read. `TestACompletedScriptsBytesWaitForAsLongAsTheirReaderMayRun` shows that.
+
+**Still open on Slurm.** The bytes are in the pilot, which Slurm ends at its limit, and the reader is then reset. Its nodes are promised to others from then on. A fix would hand the connection's state to the bridge's machine, and was not built.
+`TestAPilotOutlastsAnOutageThatKeepsItsLastBytesBack` is expected to fail.
 
 **Tests.** `TestBridgeAnswersForAPilotThatHasGone`, `TestAnEndClosesOnlyOnceTheFarOneHasEverything`, `TestATunnelKeepsAnEndedScriptsBytesForALateListener`, `TestAShortMessageOutlastsItsSendersTunnel`, and `TestBridgeKeepsAPilotUntilItsScriptsBytesHaveCrossed` on real Slurm.

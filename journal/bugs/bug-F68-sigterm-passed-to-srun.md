@@ -16,3 +16,6 @@
 | A wrapper on `PATH` | A full path or a profile passes it by, and a pilot has no safe folder for it |
 
 **Tests.** `TestBridgeLeavesTasksTheirGraceThoughTheScriptPassesSIGTERMOn`, on real Slurm. It is still open where `srun` cannot be traced, and `TestBridgeLeavesTasksTheirGraceThoughSrunCannotBeTraced` is expected to fail.
+
+**Why it stays open there.** One script's trap saves its own work, and needs its SIGTERM at once. Another's passes it on, and must not get it until the tasks have saved. From outside they look the same.
+Only a tracer or a seccomp filter can keep a signal from `srun`, and an unprivileged filter would break every setuid program in the job.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for F157 works out the last start from the part's own limit.
 
-**Fix.** None yet. The bridge needs the workflow's last start, which no message carries.
+**Fix.** A part with a deadline now carries the longest limit of its workflow, among all alternatives, to partners too.
 
-**Test.** None yet.
+**Test.** `TestBridgeKnowsThatAPieceElsewhereIsLonger`, on real Slurm.

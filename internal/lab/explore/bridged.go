@@ -45,8 +45,10 @@ type bridgedRun struct {
 	tables string
 	// rough is set if the seed has faults.
 	rough bool
-	// plain keeps Slurm's default settings. Limited is set if some Slurm limits its users' jobs, and crashed once one has crashed.
-	plain, limited, crashed bool
+	// plain keeps Slurm's default settings. Crashed is set once some Slurm has.
+	plain, crashed bool
+	// fillers are the ordinary jobs that have run under a limit.
+	fillers []*filler
 	// outageEnds is when its long outage does, in seconds. mayLoseEnds is set if Slurm may have lost a receipt.
 	outageEnds  float64
 	mayLoseEnds bool
@@ -223,10 +225,7 @@ func (r *bridgedRun) runOrdinaryJob(c *slurmCluster) {
 		runtime = time.Hour
 	}
 	user := r.user()
-	if r.limited {
-		user = "dan"
-	}
-	c.Run(user, r.between(1, 4), limit, slurmsim.Sleep(r.clock, runtime, r.chance(0.5)))
+	c.Run(user, r.between(1, 4), limit, r.countedAgainstLimit(c, user, slurmsim.Sleep(r.clock, runtime, r.chance(0.5))))
 }
 
 func (r *bridgedRun) planWorkflow(i int) {

@@ -17,7 +17,7 @@ func (r *bridgedRun) planCentres(d dice, choices bool) {
 	for _, c := range r.slurms {
 		c.Prolog, c.Epilog = d.program(0.7, 10, 140), d.program(0.4, 1, 100)
 		if d.chance(0.3) {
-			c.MaxJobs, r.limited = 2, true
+			c.MaxJobs = 2
 			if len(r.site.Clusters) == 3 && !choices {
 				c.MaxJobs = 1 // No workflow has two pieces on it.
 			}

@@ -120,7 +120,13 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 		r.fail("workflow %d ended as %v (%s), and completed %d times", w.id, state, final.Summary.Reason, completed)
 	}
 	yielded := r.yieldedAbroad(w)
+	var promise *tuttiv1.Event
 	for _, event := range final.History {
+		if event.Start != 0 {
+			promise = event
+		} else if strings.HasPrefix(event.Text, "gave up") && promise != nil && r.filledItsLimit(w, final, promise) {
+			continue
+		}
 		if yielded > 0 && strings.HasSuffix(event.Text, "its site could not keep its nodes for the start") {
 			yielded--
 			continue

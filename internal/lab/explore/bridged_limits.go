@@ -1,0 +1,49 @@
+package explore
+
+import (
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/slurmsim"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A filler is an ordinary job that has one of its owner's places under a limit of Slurm's.
+type filler struct {
+	cluster                *slurmCluster
+	user                   string
+	submitted, from, until core.Time
+}
+
+func (r *bridgedRun) countedAgainstLimit(c *slurmCluster, user string, program slurmsim.Program) slurmsim.Program {
+	if c.MaxJobs == 0 {
+		return program
+	}
+	f := &filler{cluster: c, user: user, submitted: r.clock.Now()}
+	return func(exit func(int32)) func(bool) {
+		f.from, f.until, r.fillers = r.clock.Now(), core.Never, append(r.fillers, f)
+		stop := program(func(code int32) {
+			f.until = min(f.until, r.clock.Now())
+			exit(code)
+		})
+		return func(force bool) {
+			f.until = min(f.until, r.clock.Now())
+			stop(force)
+		}
+	}
+}
+
+// filledItsLimit reports whether a lost start is the known bug E74: a lower job of its owner's began once its nodes were
+// held, and still had a place when its pilot needed one.
+func (r *bridgedRun) filledItsLimit(w *bridgedWorkflow, job *tuttiv1.Job, promise *tuttiv1.Event) bool {
+	const gateTime = 15 * time.Second
+	at := func(seconds float64) core.Time { return core.TimeOf(seconds - r.sim.SiteAhead(w.home, r.sim.Now())) }
+	return slices.ContainsFunc(r.fillers, func(f *filler) bool {
+		there := func(piece *tuttiv1.Piece) bool { return piece.Cluster == f.cluster.Name }
+		return f.user == w.spec.User && slices.ContainsFunc(slices.Collect(jobspec.EveryOption(w.spec.Pieces)), there) &&
+			f.submitted > at(job.Summary.Submitted) &&
+			f.from > at(promise.At).Add(-slurmSaves-newsTime) && f.from < at(promise.Start) && f.until > at(promise.Start).Add(-gateTime)
+	})
+}
