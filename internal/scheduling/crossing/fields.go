@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time reservation:stays evicts`,
+		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
@@ -46,7 +46,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays pieces_abroad:stays keep_waiting:stays home_job:stays home:stays comment:stays features:stays
-		prepare_limit:stays on_node_loss restarts:stays exclude:barred booked:stays preemptible all_nodes far_nodes`,
+		prepare_limit:stays on_node_loss restarts:stays exclude:barred booked:stays preemptible all_nodes far_nodes longest:span`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.

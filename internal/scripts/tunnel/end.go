@@ -22,7 +22,7 @@ import (
 const (
 	// mostConnections bounds those of one piece, in and out.
 	mostConnections = 4096
-	// linger is how long a completed script's last bytes wait for a far piece that is out of reach, unless its own limit is longer.
+	// linger is how long a completed script's last bytes wait for a far piece that is out of reach, beyond the longest that it can run.
 	linger = time.Hour
 	// shortLinger is all that those of any other have, whose partners are being stopped.
 	shortLinger = 20 * time.Second
@@ -65,7 +65,8 @@ type End struct {
 func NewEnd(order *wire.StartShare, boards Boards) *End {
 	task, meeting := order.Task, order.Setting.Meeting
 	e := &End{
-		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous, limit: time.Duration(task.Limit),
+		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
+		limit:  time.Duration(max(task.Limit, task.Longest)),
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth), keeping: semaphore.NewWeighted(mostKept),
 		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
@@ -110,7 +111,7 @@ func (e *End) Close() {
 
 func (e *End) giveUpIfAlone() {
 	defer e.finish()
-	for heard := time.Now(); time.Since(heard) < max(linger, e.limit) && sleep(e.life, time.Second); {
+	for heard := time.Now(); time.Since(heard) < e.limit+linger && sleep(e.life, time.Second); {
 		e.mu.Lock()
 		for s := range e.sessions {
 			if s.line.Apart() == 0 {

@@ -1,0 +1,30 @@
+package tunnel
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func TestACompletedScriptsBytesWaitForAsLongAsTheirReaderMayRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spec := &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Cluster: "coast/petrel", Limit: 600}, {Cluster: "ash", Limit: 86400}}}
+		task := crossing.Copy(&crossing.Rules{}, jobspec.Task(spec, 0), crossing.Conversion{})
+		e := NewEnd(&wire.StartShare{Task: task, Setting: &wire.Setting{Meeting: &wire.Meeting{}}}, nil)
+		defer e.finish()
+		e.completed.Store(true)
+		e.places.TryAcquire(1) // A connection has yet to cross.
+		go e.Close()
+		if time.Sleep(24 * time.Hour); e.life.Err() != nil {
+			t.Error("it gave up within the reader's limit")
+		}
+		if time.Sleep(2 * time.Hour); e.life.Err() == nil {
+			t.Error("it waits for a reader that is long gone")
+		}
+	})
+}
