@@ -171,6 +171,9 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 			continue
 		}
 		err := connect.NewError(codeNamed(result.Code), result.Error)
+		if result.Expired != nil {
+			err = jobspec.ExpiredAs(result.Expired, result.Error)
+		}
 		v := judge(stated{err}, &connect.CallInfo{})
 		if v.answered {
 			e.result.Err = withKey(s.lastWord(err, e.doubtful), e.spec.Key)

@@ -45,7 +45,9 @@ func outcomesOf(ids []uint64, portions []*portion) Outcomes {
 			outcomes[places[job.Id]].Job = job
 		}
 		for _, r := range p.response.Refusals {
-			outcomes[places[r.Id]].Err = refusal(codeNamed(r.Code), "%s", r.Error)
+			err := refusal(codeNamed(r.Code), "%s", r.Error)
+			err.Expired = r.Expired
+			outcomes[places[r.Id]].Err = err
 		}
 	}
 	return outcomes

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -19,8 +20,8 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 	sh.run(0, submit...)
 	plain := must(s.client.List(s.ctx, client.Filter{}))(t)[0].Id
 	spec := s.spec(2, time.Minute, "echo ocean", "true")
-	spec.Held = true
-	flow := s.submit(spec).Id
+	spec.Held, spec.Key, spec.FreshKey = true, "flow", true // A batch sends that without looking for it first.
+	flow, batch := s.submit(spec).Id, []*tuttiv1.JobSpec{spec}
 	// This one keeps the others until they have been exported.
 	spec = s.spec(1, time.Minute, "true")
 	spec.Held, spec.After = true, []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: plain}, {Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: flow}}
@@ -36,6 +37,12 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 	bill := sh.run(0, "usage", dir, "--by", "cluster", "--json")
 	s.kill(ash, trace.Leader)
 	s.eventually("the jobs to expire", func() bool { return len(must(s.client.History(s.ctx, client.Search{}))(t)) == 0 })
+	change := &tuttiv1.ChangeRequest{Ids: []uint64{flow, plain}, Priority: new(int32(1))}
+	for _, err := range []error{s.client.SubmitBatch(s.ctx, batch)[0].Err, s.client.Change(s.ctx, time.Minute, change)[0].Err} {
+		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Expired.GetId() != flow {
+			t.Errorf("%v lacks the expired job", err)
+		}
+	}
 
 	check := func(dir string) {
 		t.Helper()

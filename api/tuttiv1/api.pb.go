@@ -6802,6 +6802,7 @@ type SubmitBatchResponse_Result struct {
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	Stale         *StaleTry              `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	Expired       *Expired               `protobuf:"bytes,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6864,12 +6865,20 @@ func (x *SubmitBatchResponse_Result) GetStale() *StaleTry {
 	return nil
 }
 
+func (x *SubmitBatchResponse_Result) GetExpired() *Expired {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
 // Refusal has a Connect code, and the cause.
 type ChangeResponse_Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Expired       *Expired               `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6923,6 +6932,13 @@ func (x *ChangeResponse_Refusal) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ChangeResponse_Refusal) GetExpired() *Expired {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
 }
 
 // Shift moves the slots from a number on, until the next shift. It keeps them at their time of day when clocks change.
@@ -7407,14 +7423,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\telsewhere\x18\x02 \x03(\tR\telsewhere\x12\x14\n" +
 	"\x05tried\x18\x03 \x03(\tR\x05tried\"=\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
-	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\xd9\x01\n" +
+	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\x86\x02\n" +
 	"\x13SubmitBatchResponse\x12>\n" +
-	"\aresults\x18\x01 \x03(\v2$.tutti.v1.SubmitBatchResponse.ResultR\aresults\x1a\x81\x01\n" +
+	"\aresults\x18\x01 \x03(\v2$.tutti.v1.SubmitBatchResponse.ResultR\aresults\x1a\xae\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
-	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\"4\n" +
+	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\x12+\n" +
+	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"4\n" +
 	"\vPlanRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xc9\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
@@ -7524,14 +7541,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTEP_ABANDON\x10\x02B\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
-	"\x06_limit\"\xba\x01\n" +
+	"\x06_limit\"\xe7\x01\n" +
 	"\x0eChangeResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12<\n" +
-	"\brefusals\x18\x02 \x03(\v2 .tutti.v1.ChangeResponse.RefusalR\brefusals\x1aC\n" +
+	"\brefusals\x18\x02 \x03(\v2 .tutti.v1.ChangeResponse.RefusalR\brefusals\x1ap\n" +
 	"\aRefusal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x81\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12+\n" +
+	"\aexpired\x18\x04 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"\x81\x01\n" +
 	"\rSignalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
@@ -8001,52 +8019,54 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	77,  // 80: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
 	19,  // 81: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
 	9,   // 82: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	13,  // 83: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27,  // 84: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29,  // 85: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31,  // 86: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33,  // 87: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35,  // 88: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37,  // 89: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41,  // 90: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	72,  // 91: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	75,  // 92: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43,  // 93: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45,  // 94: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47,  // 95: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	78,  // 96: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49,  // 97: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 98: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55,  // 99: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58,  // 100: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61,  // 101: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	66,  // 102: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	64,  // 103: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	28,  // 104: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30,  // 105: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32,  // 106: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34,  // 107: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36,  // 108: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38,  // 109: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42,  // 110: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	73,  // 111: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	76,  // 112: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44,  // 113: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46,  // 114: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48,  // 115: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	79,  // 116: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50,  // 117: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 118: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56,  // 119: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59,  // 120: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62,  // 121: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67,  // 122: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	65,  // 123: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	104, // [104:124] is the sub-list for method output_type
-	84,  // [84:104] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	51,  // 83: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	51,  // 84: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	13,  // 85: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27,  // 86: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29,  // 87: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31,  // 88: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33,  // 89: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35,  // 90: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37,  // 91: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41,  // 92: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	72,  // 93: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	75,  // 94: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43,  // 95: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45,  // 96: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47,  // 97: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	78,  // 98: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49,  // 99: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 100: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55,  // 101: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58,  // 102: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61,  // 103: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	66,  // 104: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	64,  // 105: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	28,  // 106: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30,  // 107: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32,  // 108: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34,  // 109: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36,  // 110: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38,  // 111: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42,  // 112: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	73,  // 113: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	76,  // 114: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44,  // 115: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46,  // 116: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48,  // 117: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	79,  // 118: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50,  // 119: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 120: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56,  // 121: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59,  // 122: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62,  // 123: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67,  // 124: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	65,  // 125: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	106, // [106:126] is the sub-list for method output_type
+	86,  // [86:106] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

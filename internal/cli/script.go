@@ -41,6 +41,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 	f.given = append(f.given, "script="+text)
 	request := sbatch.Request{
 		Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s, Trail: &f.trail,
+		NotExclusive: f.set.Changed("exclusive") && !f.piece.Exclusive,
 	}
 	if sbatch.HasDirectives(text) {
 		request.Env, request.Process = f.environment(v, f.job.User), jobenv.Self()

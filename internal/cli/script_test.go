@@ -28,6 +28,7 @@ func TestCheckNeedsNoServer(t *testing.T) {
 	inFolderWith(t, map[string]string{
 		"site.toml": site.HarrowgateTOML, "job.sh": slurmScript, "plain.sh": "#!/bin/sh\n./app\n", "bad.sh": "#!/bin/sh\n\n#SBATCH -N two\n",
 		"het.sh": "#!/bin/sh\n#SBATCH -M basalt -N 512 -t 2h\n#SBATCH hetjob\n#SBATCH -M corvid -G 256\n", "long.sh": "#!/bin/sh\n#SBATCH -p tern -t 400-0\n",
+		"whole.sh": "#!/bin/sh\n#SBATCH -M tern -t 1 -c 2 --exclusive\n",
 	})
 	for _, test := range []struct {
 		args           string
@@ -42,6 +43,8 @@ func TestCheckNeedsNoServer(t *testing.T) {
 		{"--json plain.sh", 0, `{"name":"plain.sh","limit":86400,"pieces":[{"cluster":"basalt","nodes":1}]`, "no time limit is given"},
 		{"-t 1h --piece tern:1,script=job.sh", 0, "1 node of tern", "are not read"},
 		{"job.sh", 0, "3 nodes of corvid, with at least 43 CPUs, 43G memory, 2 a100 GPUs", ""},
+		{"--json whole.sh", 0, `"cpus":2,"exclusive":true}`, ""},
+		{"--json whole.sh --exclusive=false", 0, `"cpus":2}`, ""},
 		{"--json bad.sh", 2, "", "bad.sh:3: --nodes=two"},
 		{"--json long.sh", 2, "", "the time limit must be from 1ms to 365d"},
 		{"--check=false job.sh", 2, "", "--site goes only with --check"},

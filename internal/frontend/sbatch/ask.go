@@ -48,7 +48,7 @@ func (r *reader) ask(p part) ask {
 		exclude:      value(r, p, "exclude", r.parseHosts),
 	}
 	// No memory means all that a machine has.
-	a.exclusive = p.has("exclusive") || p.has("mem") && a.memPerNode == 0
+	a.exclusive = p.has("exclusive") && !r.NotExclusive || p.has("mem") && a.memPerNode == 0
 	a.oneCPU = a.tasks == 1 || a.cpusPerTask == 1 || a.cpusPerNode == 1
 	a.gpus = r.gpus(p, &a, "gpus", parseGPUs)
 	a.gpusPerNode = max(r.gpus(p, &a, "gres", parseGres), r.gpus(p, &a, "gpus-per-node", parseGPUs))

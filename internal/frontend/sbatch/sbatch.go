@@ -38,6 +38,8 @@ type Request struct {
 	// Pieces, if there are any, replace what the options say about nodes. Each
 	// gets the script, unless it has one.
 	Pieces []*tuttiv1.Piece
+	// NotExclusive overrides the option exclusive, which has no opposite.
+	NotExclusive bool
 	// Trail, if it is set, is filled in as far as the reading gets.
 	Trail *Trail
 }

@@ -128,6 +128,15 @@ func (c host) Silence(id uint64) *tuttiv1.Silence {
 
 func (c host) Summary(id uint64) (*tuttiv1.Summary, error) { return c.summaryOf(id), nil }
 
+func (c host) AwaitsNews(id uint64, then func()) bool {
+	j := c.jobs.get(id)
+	if !c.awaitsNews(j) {
+		return false
+	}
+	c.afterNews(j, then)
+	return true
+}
+
 func (c host) Resume() {
 	c.planner.Replan()
 	if c.lobby.HasFence() {

@@ -80,11 +80,7 @@ func (c *Child) serveSubmit(call *core.Call) error {
 // replyWithSummary answers a change to a job or an array, once no news of it is about to come.
 func (c *Child) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
 	again := func() { c.replyWithSummary(call, id, build) }
-	if c.lobby.Busy(id, again) {
-		return
-	}
-	if j := c.jobs.get(id); c.awaitsNews(j) {
-		c.afterNews(j, again)
+	if c.lobby.Busy(id, again) || (host{c}).AwaitsNews(id, again) {
 		return
 	}
 	c.env.Reply(call, build(c.summaryOf(id)), nil)

@@ -17,7 +17,7 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 		}
 		run := c.runOf(c.jobs.get(request.Id))
 		stopping := run != nil && run.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED
-		if err := jobspec.CheckRestart(c.site, job, request, stopping); err != nil {
+		if err := jobspec.CheckRestart(c.site, call, job, request, stopping); err != nil {
 			return err
 		}
 	}

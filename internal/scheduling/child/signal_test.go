@@ -3,6 +3,8 @@ package child
 import (
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
 	"tutti/internal/scheduling/jobspec"
@@ -26,5 +28,14 @@ func TestNoSignalIsTakenThatANodeWhichIsAwayWouldMiss(t *testing.T) {
 		if away && (kept != taken || taken == 0) || !away && taken != many {
 			t.Errorf("with away = %v, %d were taken and %d are kept", away, taken, kept)
 		}
+	}
+}
+
+func TestAnotherUserIsNotPermittedToRestartAPiece(t *testing.T) {
+	r := newRig(t)
+	request := &tuttiv1.SignalRequest{Id: r.submit(spec("u", 1, 100, 100)), Signal: &tuttiv1.Signal{Restart: true}}
+	answer := coretest.Call(r.Child, "other", request)
+	if r.settle(); connect.CodeOf(answer.Err) != connect.CodePermissionDenied {
+		t.Error(answer.Err)
 	}
 }

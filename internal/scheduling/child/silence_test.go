@@ -180,3 +180,16 @@ func TestARepeatedSubmissionWaitsForNewsOfTheLaunch(t *testing.T) {
 		t.Errorf("got %v, %v", got, again.Err)
 	}
 }
+
+func TestAChangeWaitsForNewsOfTheLaunch(t *testing.T) {
+	r := newRig(t)
+	made := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: spec("u", 1, 100, 100)})
+	r.host.Settle(r.Child)
+	id := made.Response.(*tuttiv1.SubmitResponse).Job.Id
+	change := coretest.Call(r.Child, "admin", &tuttiv1.ChangeRequest{Ids: []uint64{id}, Priority: new(int32(1)), Describe: true})
+	r.host.Settle(r.Child)
+	r.settle()
+	if got, _ := change.Response.(*tuttiv1.ChangeResponse); len(got.GetJobs()) != 1 || got.Jobs[0].State != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("got %v, %v", got, change.Err)
+	}
+}

@@ -41,7 +41,7 @@ func Withdraws(r *tuttiv1.ChangeRequest) bool { return r.Cancel || r.GetHeld() }
 
 // Refusal puts the error that a call for one job would have had into a ChangeResponse.
 func Refusal(id uint64, err error) *tuttiv1.ChangeResponse_Refusal {
-	refusal := &tuttiv1.ChangeResponse_Refusal{Id: id, Code: connect.CodeOf(err).String()}
+	refusal := &tuttiv1.ChangeResponse_Refusal{Id: id, Code: connect.CodeOf(err).String(), Expired: ExpiredIn(err)}
 	if coded, ok := errors.AsType[*connect.Error](err); ok {
 		refusal.Error = coded.Message()
 	}

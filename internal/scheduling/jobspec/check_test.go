@@ -160,3 +160,14 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+func TestListsAreKeptOnOneLineAndNoUserMakesAGuest(t *testing.T) {
+	s := job(scripted(&tuttiv1.Script{Text: "true", Guest: true}))
+	s.Array, s.Pieces[0].Exclude = &tuttiv1.Array{Indices: "1,\n2"}, "basalt0001\nbasalt0002"
+	if err := Check(testSite(t), 1, s, "ann", false); err != nil {
+		t.Fatal(err)
+	}
+	if s.Array.Indices != "1, 2" || s.Pieces[0].Exclude != "basalt0001 basalt0002" || s.Pieces[0].Script.Guest {
+		t.Errorf("it is kept as %v", s)
+	}
+}

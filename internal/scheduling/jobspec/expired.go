@@ -22,16 +22,17 @@ const (
 // ExpiredError is the answer to a call that names a job which is no longer kept.
 func ExpiredError(job *tuttiv1.Expired) *connect.Error {
 	if job.State == tuttiv1.State_STATE_UNKNOWN {
-		return expiredError(job, fmt.Sprintf("job %d is lost, if there was one: its scheduler was restored from a backup that lacks it", job.Id))
+		return ExpiredAs(job, fmt.Sprintf("job %d is lost, if there was one: its scheduler was restored from a backup that lacks it", job.Id))
 	}
-	return expiredError(job, fmt.Sprintf("job %d has expired: %s", job.Id, howItEnded(job)))
+	return ExpiredAs(job, fmt.Sprintf("job %d has expired: %s", job.Id, howItEnded(job)))
 }
 
 func howItEnded(job *tuttiv1.Expired) string {
 	return "it ended as " + Word(job.State) + ", and is no longer kept"
 }
 
-func expiredError(job *tuttiv1.Expired, text string) *connect.Error {
+// ExpiredAs is such an answer in given words.
+func ExpiredAs(job *tuttiv1.Expired, text string) *connect.Error {
 	value, _ := proto.Marshal(job) // Numbers and checked indices always encode.
 	return connect.NewError(connect.CodeOutOfRange, text).WithDetail(&connect.ErrorDetail{Type: string(proto.MessageName(job)), Value: value})
 }
@@ -68,7 +69,7 @@ func ExpireKey(env core.SchedulerEnv, user, key string, job *tuttiv1.Expired) {
 // Spent returns the answer to a submission whose key made a job that has expired, or else nil.
 func (s *Submission) Spent(env core.SchedulerEnv) error {
 	if job := (&tuttiv1.Expired{}); s.Spec.Key != "" && env.Get(spentKey(s.row), job) {
-		return expiredError(job, fmt.Sprintf("the key belongs to job %d, which has expired: %s; nothing was submitted", job.Id, howItEnded(job)))
+		return ExpiredAs(job, fmt.Sprintf("the key belongs to job %d, which has expired: %s; nothing was submitted", job.Id, howItEnded(job)))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/text/suggest"
@@ -59,10 +60,13 @@ func checkNodeLosses(s *site.Site, spec *tuttiv1.JobSpec) error {
 }
 
 // CheckRestart refuses a request to restart a piece whose script cannot be started again. Job may be nil.
-func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest, stopping bool) error {
+func CheckRestart(s *site.Site, call *core.Call, job *tuttiv1.Job, request *tuttiv1.SignalRequest, stopping bool) error {
 	pieces, why := job.GetSpec().GetPieces(), ""
 	if !request.Signal.GetRestart() || request.GetPiece() < 0 || int(request.GetPiece()) >= len(pieces) {
 		return nil
+	}
+	if err := MaySignal(job.Spec.User, call.User, call.Admin); err != nil {
+		return err
 	}
 	switch piece := pieces[request.GetPiece()]; {
 	case request.Piece == nil && len(pieces) > 1:

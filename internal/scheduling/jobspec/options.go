@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
@@ -114,7 +116,10 @@ func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 // piece's, and only shorter ones keep their own.
 func tidy(spec *tuttiv1.JobSpec) {
 	for option := range EveryOption(spec.Pieces) {
-		option.Alternative = 0
+		option.Alternative, option.Exclude = 0, onOneLine(option.Exclude)
+		if option.Script != nil {
+			option.Script.Guest = false // Only a host sets it.
+		}
 		if !HasRange(option) {
 			option.MaxNodes = 0
 		}
@@ -123,6 +128,9 @@ func tidy(spec *tuttiv1.JobSpec) {
 		tidyStageIn(piece)
 	}
 	tidyNeeds(spec.Pieces)
+	if spec.Array != nil {
+		spec.Array.Indices = onOneLine(spec.Array.Indices)
+	}
 	longest := LongestLimit(spec)
 	if HasChoice(spec.Pieces) {
 		spec.Limit = cmp.Or(spec.Limit, longest)
@@ -135,4 +143,14 @@ func tidy(spec *tuttiv1.JobSpec) {
 		}
 	}
 	spec.Limit = longest
+}
+
+// onOneLine keeps a list that was given in lines from adding any to a listing.
+func onOneLine(list string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) {
+			return ' '
+		}
+		return r
+	}, list)
 }

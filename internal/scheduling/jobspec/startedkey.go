@@ -34,6 +34,6 @@ func RestoreKey(env core.SchedulerEnv, key *wire.StartedKey) {
 
 // KeyOfLostJob is the answer to a submission whose key is all that is left of its job.
 func KeyOfLostJob(id uint64) error {
-	return expiredError(&tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_UNKNOWN},
+	return ExpiredAs(&tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_UNKNOWN},
 		fmt.Sprintf("the key belongs to job %d, which had been started, and was lost in a restore; nothing was submitted", id))
 }

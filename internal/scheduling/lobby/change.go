@@ -134,6 +134,9 @@ func (l *Lobby) answer(s *sweep, call *core.Call) {
 				refused, work = refused[1:], work+l.jobsIn(id)
 				continue
 			}
+			if l.host.AwaitsNews(id, gather) {
+				return
+			}
 			job, err := l.host.Summary(id)
 			if err != nil {
 				l.env.Reply(call, nil, err)

@@ -75,6 +75,8 @@ type Host interface {
 	Unheard() []uint64
 	// Summary describes a job or an array that exists, or says why it cannot just now.
 	Summary(id uint64) (*tuttiv1.Summary, error)
+	// AwaitsNews reports whether that should wait for news which is about to come. If so, it calls then afterwards.
+	AwaitsNews(id uint64, then func()) bool
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)

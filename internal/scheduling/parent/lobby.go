@@ -160,6 +160,9 @@ func (p host) Note(id uint64, text string) { p.note(p.changing(id), 0, "%s", tex
 
 func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(id), p.checkReach(id) }
 
+// AwaitsNews is never so, since a workflow is shown as promised until its start is heard of.
+func (host) AwaitsNews(uint64, func()) bool { return false }
+
 // Cancel is final at once. An attempt that has not had go never will, and one
 // that has gets no more lease, even where its release cannot be delivered.
 func (p host) Cancel(id uint64, reason string) {

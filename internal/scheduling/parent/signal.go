@@ -25,7 +25,7 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 			stopping = w.row.Stage == rows.ParentProgress_STAGE_STOPPING || w.runs()[request.GetPiece()].GetOutcome() != wire.Outcome_OUTCOME_UNSPECIFIED
 			job.Spec = p.lobby.WithScripts(w.spec, w.row.Ticket.GetArray())
 		}
-		if err := jobspec.CheckRestart(p.site, job, request, stopping); err != nil {
+		if err := jobspec.CheckRestart(p.site, call, job, request, stopping); err != nil {
 			return err
 		}
 	} else if err := p.checkBegun(request); err != nil {

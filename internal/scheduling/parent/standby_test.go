@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// stoodBy has given up the machine of a hetjob's script. The other piece has stood by until then, as its report says.
-func stoodBy(t *testing.T, noRequeue bool, other *wire.Report) *rig {
+func readyHetjob(t *testing.T, noRequeue bool) *rig {
 	r, s := newRig(t), spec("a", "b")
 	s.NoRequeue = noRequeue
 	for _, piece := range s.Pieces {
@@ -22,6 +22,12 @@ func stoodBy(t *testing.T, noRequeue bool, other *wire.Report) *rig {
 	r.until(98)
 	r.report(a, ready(a))
 	r.report(b, ready(b))
+	return r
+}
+
+// stoodBy has given up the machine of a hetjob's script. The other piece has stood by until then, as its report says.
+func stoodBy(t *testing.T, noRequeue bool, other *wire.Report) *rig {
+	r := readyHetjob(t, noRequeue)
 	r.until(230)
 	script := unheardOf(a, 101)
 	script.Pieces[0].Ended = at(225)
@@ -174,5 +180,27 @@ func TestAHetjobsOtherClusterMayForgetItIfTheScriptsHasLostItsData(t *testing.T)
 		return sent.To.Group == b && sent.Message.GetToChild().GetForget() != nil
 	}) {
 		t.Error("it must keep the attempt for good")
+	}
+}
+
+func TestAHetjobIsNotUnknownWhileAPieceHasItsGrace(t *testing.T) {
+	for stopped, want := range map[float64]tuttiv1.State{100: tuttiv1.State_STATE_RUNNING, 106: tuttiv1.State_STATE_UNKNOWN} {
+		r := readyHetjob(t, false)
+		r.until(100)
+		r.report(a, running(a, core.LeaseStep))
+		r.report(b, running(b, core.LeaseStep))
+		script, other := over(a, wire.Outcome_OUTCOME_COMPLETED, 100), running(b, core.LeaseStep)
+		script.Pieces[0].ScriptEnded = at(100)
+		r.report(a, script)
+		r.until(107)
+		piece := other.Pieces[0]
+		piece.Outcome, piece.Stopped, piece.Released = wire.Outcome_OUTCOME_COMPLETED, at(stopped), true
+		r.report(b, other)
+		if got := r.summaryOf(first); got.State != want {
+			t.Errorf("with a stop at %v it is %v", stopped, got)
+		}
+		if r.until(111); r.summaryOf(first).State != tuttiv1.State_STATE_UNKNOWN {
+			t.Error("its state is still known after the grace")
+		}
 	}
 }

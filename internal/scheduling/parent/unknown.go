@@ -51,7 +51,7 @@ func (p *Parent) silenceOf(w *workflow) (silence *tuttiv1.Silence) {
 	lingers := over != 0 && p.env.Now().Sub(over) >= core.SilenceShown && p.task(w, 0).Script.GetHetjob()
 	for _, run := range runs {
 		of := jobspec.Unknown(run, now)
-		if of == nil && lingers && run.GetEnded() == 0 {
+		if of == nil && lingers && run.GetEnded() == 0 && !p.inGrace(w, run, over) {
 			of = &tuttiv1.Silence{Nodes: run.GetNodes(), Since: over.Seconds()}
 		}
 		if of == nil && overdue && notStarted(run) && run.GetEnded() == 0 {
@@ -60,6 +60,12 @@ func (p *Parent) silenceOf(w *workflow) (silence *tuttiv1.Silence) {
 		silence = jobspec.JoinSilences(silence, of)
 	}
 	return silence
+}
+
+// inGrace reports whether a hetjob's piece was stopped in time for its script's end, and may still be leaving.
+func (p *Parent) inGrace(w *workflow, run *wire.RunStatus, over core.Time) bool {
+	due := over.Add(core.SilenceShown)
+	return run.GetStopped() != 0 && core.Time(run.Stopped) < due && p.env.Now() < due.Add(max(core.KillGrace, jobspec.GraceOf(w.spec)))
 }
 
 // withSilence returns one of w's summaries, or a copy that says that its state is unknown.

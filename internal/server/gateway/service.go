@@ -196,7 +196,7 @@ func result(a answer) *tuttiv1.SubmitBatchResponse_Result {
 	if a.err == nil {
 		return &tuttiv1.SubmitBatchResponse_Result{Job: a.build().(*tuttiv1.SubmitResponse).Job}
 	}
-	refusal := &tuttiv1.SubmitBatchResponse_Result{Code: connect.CodeOf(a.err).String(), Stale: jobspec.StaleTryIn(a.err)}
+	refusal := &tuttiv1.SubmitBatchResponse_Result{Code: connect.CodeOf(a.err).String(), Stale: jobspec.StaleTryIn(a.err), Expired: jobspec.ExpiredIn(a.err)}
 	if coded, ok := errors.AsType[*connect.Error](a.err); ok {
 		refusal.Error = coded.Message()
 	}
