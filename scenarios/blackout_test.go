@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -264,5 +266,17 @@ func fastPair(t *testing.T, apart float64) bool {
 func TestAWorkflowKeepsItsPlaceAmongJobsWhenFastClocksArePutRight(t *testing.T) {
 	if !fastPair(t, 4) {
 		t.Error("they are out of order")
+	}
+}
+
+func TestAClusterThatBootsAloneWithNoTimeServerRefusesCalls(t *testing.T) {
+	s := newStage(t, 8, noTimeServer)
+	s.blackout(parent, hour, 0, 0)
+	s.blackout("a", 5, 0, 0)
+	s.RunUntil(2 * minute)
+	s.status("b")
+	_, refusal := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, 1, &tuttiv1.SubmitRequest{Spec: job("j", "ann", 5, on("a", 1)).Submission(s.Zero(), s.Number)})
+	if connect.CodeOf(refusal) != connect.CodeUnavailable {
+		t.Errorf("a submission got %v", refusal)
 	}
 }

@@ -29,13 +29,3 @@ func TestKnownClocksThatAreWrongAlikeAreBelieved(t *testing.T) {
 	s.RunUntil(44)
 	knownbug.Expect(t, "E27", errorIf(s.get("j").Summary.State == tuttiv1.State_STATE_RUNNING, "it runs over 5 s before its begin time"))
 }
-
-func TestKnownAClusterThatBootsAloneWithNoTimeServerRefusesCalls(t *testing.T) {
-	s := newStage(t, 8, noTimeServer)
-	s.blackout(parent, hour, 0, 0)
-	s.blackout("a", 5, 0, 0)
-	s.RunUntil(2 * minute)
-	s.status("b")
-	_, refusal := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, 1, &tuttiv1.SubmitRequest{Spec: job("j", "ann", 5, on("a", 1)).Submission(s.Zero(), s.Number)})
-	knownbug.Expect(t, "E41", refusal)
-}

@@ -8,4 +8,4 @@
 
 **Fix.** None. It loses nothing and answers nothing wrongly. It cannot tell itself from a cluster whose clocks are all fast, which would start jobs before their begin times and inside maintenance windows. `tutti confirm-clock` ends the wait.
 
-**Test.** `TestKnownAClusterThatBootsAloneWithNoTimeServerRefusesCalls` is expected to fail.
+**Test.** `TestAClusterThatBootsAloneWithNoTimeServerRefusesCalls`.

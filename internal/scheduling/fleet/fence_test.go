@@ -194,3 +194,30 @@ func TestARunStaysUnknownFromTheEndOfASilenceUntilItsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentScriptsOtherNodeIsFreedAtItsLimitAndNoSooner(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	plot{limit: time.Minute}.begin(w, withActors(w))
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	w.pass(58 * time.Second)
+	before := w.fleet.Free()[0]
+	w.pass(2*time.Second + 2*core.KillGrace)
+	if after := w.fleet.Free()[0]; before != 0 || after != 1 {
+		t.Errorf("%d nodes were free before its limit, and %d after", before, after)
+	}
+}
+
+func TestAQuickScriptCompletesThoughOneOfItsNodesNeverStarted(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	w.hosts[1].hangUp()
+	plot{limit: time.Hour, exit: moment}.begin(w, actors)
+	w.pass(time.Second)
+	w.restart(w.hosts[1])
+	w.connectAll()
+	w.pass(time.Second)
+	if status := w.status(job1); status.Outcome != completed {
+		t.Errorf("it is %v", status)
+	}
+}

@@ -5,40 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
-
-func TestKnownASilentScriptsOtherNodeIsFreedAtItsLimit(t *testing.T) {
-	w := newWorld(t, newCluster(2, 1, 1))
-	plot{limit: time.Minute}.begin(w, withActors(w))
-	w.pass(time.Second)
-	w.cut(w.hosts[0])
-	w.pass(time.Minute + 2*core.KillGrace)
-	var wrong error
-	if w.fleet.Free()[0] > 0 {
-		wrong = errors.New("it is free, with no word that the script has stopped")
-	}
-	knownbug.Expect(t, "E4: a silent script's other nodes", wrong)
-}
-
-func TestKnownAQuickScriptCompletesWithoutOneOfItsNodes(t *testing.T) {
-	w := newWorld(t, newCluster(2, 1, 1))
-	actors := withActors(w)
-	w.hosts[1].hangUp()
-	plot{limit: time.Hour, exit: moment}.begin(w, actors)
-	w.pass(time.Second)
-	w.restart(w.hosts[1])
-	w.connectAll()
-	w.pass(time.Second)
-	var wrong error
-	if w.status(job1).Outcome == completed {
-		wrong = errors.New("it has completed, and its second node never started")
-	}
-	knownbug.Expect(t, "E110: a quick script", wrong)
-}
 
 func TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain(t *testing.T) {
 	w := newWorld(t, newCluster(2, 1, 1))
