@@ -10,7 +10,7 @@ had reported. By then each had started its own queue.
 **Fix.** A restore keeps the part of each attempt that was under way. The first leader queues it as it would after a lost attempt, for as long as the parent's lease.
 The parent names a part that a child has lost at once, and no longer withdraws it again at the next survey.
 
-**Test.** `TestAWorkflowKeepsItsPlaceThroughARestoreUntilTheParentIsOverdue`.
+**Test.** That fix and its test have gone. A restore now holds every job, and they are released at once: `TestNoLowerJobPassesAWorkflowThatWasRunningWhenAllAreReleased`.
 
 **Cost.** If the parent is not started, such a workflow's nodes stay idle for 25 s. A new field in a hold's row.
 

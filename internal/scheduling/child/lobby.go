@@ -2,6 +2,7 @@ package child
 
 import (
 	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
