@@ -47,3 +47,19 @@ func TestAnEpilogWithNoPrologIsToldTheSameOnEveryMachine(t *testing.T) {
 	s.submit(spec)
 	s.wantLog("run7 keep 2", "run7 keep 2")
 }
+
+func TestTheEpilogOfAMachineThatWasLostInItsPrologWaitsForTheJob(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
+		"prolog": "mkdir once || exit 0; echo $SLURMD_NODENAME > node\n" + awaitFile("began"), "epilog": "echo tidies >> log",
+	})
+	id := s.submit(s.spec(1, time.Hour, "echo yes > began\n"+awaitFile("end")+"\necho ends >> log")).Id
+	node := s.read("node")
+	revive := must(s.Kill(s.agentOf(node)))(t)
+	s.read("began")
+	check(t, revive())
+	s.eventually("its return", func() bool { return !strings.Contains(s.typed("sinfo -h -o %T -n "+node), "down") })
+	time.Sleep(2 * time.Second)
+	s.touch("end")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantLog("ends", "tidies", "tidies")
+}

@@ -68,16 +68,16 @@ func (a *Agent) SetChores(chores Chores) {
 			n.noted = !chores.Has(epilog)
 			n.owed, n.after, n.end = owed.Job, owed.Job.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End)
 			if n.share == nil {
-				left = append(left, n)
+				// One that was lost before its share began just waits for word, since the job may have begun elsewhere.
+				if n.cold = true; n.end.GetRan() || n.noted || owed.End != nil {
+					left = append(left, n)
+				}
 				a.keepFor(n.owed, []*node{n}) // No epilog may begin until all the slices are known.
 			}
 		}
 	}
 	for _, n := range left {
-		// One that was lost before its share began waits for word too, since the job may have begun elsewhere.
-		if n.cold = true; n.end.GetRan() || n.noted {
-			a.leave([]*node{n}, n.owed, n.end)
-		}
+		a.leave([]*node{n}, n.owed, n.end)
 	}
 }
 

@@ -154,7 +154,8 @@ func (a *Agent) endProlog(nodes []*node, trouble string) {
 		}
 		a.refuseOn(nodes, PrologFailed+trouble)
 	}
-	a.resume(nodes, prepared)
+	// One whose prolog an earlier incarnation began goes on waiting for word.
+	a.resume(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == used && n.order != nil }), prepared)
 }
 
 // isReady reports whether a share of a job may have the node.

@@ -32,6 +32,11 @@ func (f *Fleet) lacksNumber(b *Berth) bool {
 	return slices.ContainsFunc(f.numbered(b), func(n int32) bool { return f.pool.nodes[n].berth != b })
 }
 
+// mayLackAPiece reports whether a run is of a workflow that has not started, and so may need a node for another piece.
+func (f *Fleet) mayLackAPiece(id RunID) bool {
+	return f.runs[id] == nil && len(f.berthOf[id].task.Sizes) > 1
+}
+
 // awaitsLaterAttempt reports whether a node's epilog must wait.
 func (f *Fleet) awaitsLaterAttempt(n int32) bool {
 	node := &f.pool.nodes[n]
@@ -43,7 +48,7 @@ func (f *Fleet) awaitsLaterAttempt(n int32) bool {
 	}
 	for _, ids := range []iter.Seq[RunID]{maps.Keys(f.runs), maps.Keys(f.berthOf)} {
 		for id := range ids {
-			if id.Job == node.after && (id.Attempt > node.debt.attempt || node.debt.unstarted) && f.underWay(id) {
+			if id.Job == node.after && (id.Attempt > node.debt.attempt || node.debt.unstarted && !f.mayLackAPiece(id)) && f.underWay(id) {
 				node.debt.behind = id
 				return true
 			}

@@ -76,8 +76,10 @@ func (s *Scripts) OpenChores(dir string, cluster *site.Cluster, log *slog.Logger
 			if owed.End != nil && owed.Boot != s.boot {
 				owed.End.Rebooted = true
 			}
-			if f.has(choreFolders[owed.Kind]) && !c.Has(owed.Kind) {
+			if begun := f.has(choreFolders[owed.Kind]); begun && !c.Has(owed.Kind) {
 				owed.Job.Task = nil
+			} else if begun {
+				owed.End = cmp.Or(owed.End, &wire.ShareState{})
 			}
 			c.owed = append(c.owed, owed)
 		}
