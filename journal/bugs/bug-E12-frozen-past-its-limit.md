@@ -2,7 +2,7 @@
 
 **Found by** the developers, who are models. It is still open.
 
-**The attempt.** The commit "Try putting the fence of a job that runs once past its limit" did that, and the job of the expected failure then completed.
+**The attempt.** e60b7154 put such a job's fence past its limit, and the job of the expected failure then completed.
 
 **Why it lost.** A restored cluster lets jobs go once `LongestUnheard` has passed, since no script that it has forgotten can be running by then. It cannot know such a script's limit.
 With no fence, a `no_requeue` job that its backup has as waiting could be released beside its first run. That is worse than a failure which is told truly. This was read, and not shown.

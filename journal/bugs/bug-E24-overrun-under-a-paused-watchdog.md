@@ -13,4 +13,6 @@ Holding every such job was the other way, and would have undone [bug 113](bug-11
 
 **What stays.** With both away, the end is dated at the waking. A script whose limit lies past its fence keeps the benefit of the doubt, as does any before Linux 5.3. One that only outran its lease completes, or finished work would run again.
 
+Past the fence, a script that ran on looks like one that was paused with its watchdog and woke first. That has its frozen time back, and has completed in its limit. If the agent is there, it now [freezes the script at the fence](bug-E3-paused-past-the-fence.md).
+
 **Test.** `TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither`, `TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut`, `TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking` and `TestALongerLimitCountsThoughTheWatchdogWasPaused`.

@@ -8,6 +8,6 @@
 
 **Fix.** An ordinary job that stages in is one too. It goes back to the queue, and the loss counts towards the most that it can be preempted.
 
-**What stays.** A workflow stages in under a promise, and no urgent job displaces one.
+**What stays.** A workflow stages in under a promise, and no urgent job displaces one. That is the second half of E79.
 
 **Test.** `TestAnUrgentJobPreemptsAStageIn`.

@@ -132,8 +132,14 @@ func TestAProcessOfTheOwnersThatTheScriptDidNotMakeIsSpared(t *testing.T) {
 	}
 }
 
+func TestADaemonThatHasJustResetItsLimitsDoesNotOutliveItsWatchdog(t *testing.T) {
+	if startDaemon(t, shedAll, "").outlivesWatchdog() {
+		t.Error("it is still there")
+	}
+}
+
 func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing.T) {
-	r := startDaemon(t, shedAll, "")
+	r := startDaemon(t, shedAll+` sh -c 'echo 0xff >/proc/self/coredump_filter; exec "$@"' sh`, "")
 	r.send(syscall.SIGSTOP, r.watchdogPid())
 	r.write("end", "")
 	daemon := r.pids(1)[0]

@@ -7,14 +7,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 
 	"tutti/internal/contract/rows"
 )
 
-// With no control group, a process that sheds every mark looks like a stranger's once its watchdog is dead. It
-// cannot be killed, but some things it cannot shed: it is younger than the watchdog, was adopted as an orphan, and is where
+// With no control group, a process that sheds every mark looks like a stranger's once its watchdog is dead. But
+// some things it cannot shed: it is younger than the watchdog, was adopted as an orphan, and is where
 // the watchdog was. Nor does anything shed the stain unawares. While there is such a process the machine is not known to be empty, and is unfit.
 
 // stain is a bit of coredump_filter that all scripts have: dump private pages of DAX memory, which next to nothing maps. Neither sudo nor
@@ -98,11 +99,35 @@ func suspects(since uint64, inherited string) (pids []string) {
 	return pids
 }
 
+// killStained kills the suspects whose filter is exactly a script's, and all below them. Nobody else sets that one bit
+// alone, and a script's process is an orphan only if its watchdog is dead. It does nothing if this agent has the stain itself.
+func killStained(since uint64, inherited string) {
+	own, err := dumpFilter(os.Getpid())
+	if err != nil || own&stain != 0 {
+		return
+	}
+	for found := map[identity]bool{}; ; time.Sleep(killRetry) {
+		for _, suspect := range suspects(since, inherited) {
+			pid, _ := strconv.Atoi(suspect) // It was a number.
+			p, gone := statOf(pid)
+			if filter, _ := dumpFilter(pid); gone == nil && filter == own|stain { // One that has ended has none.
+				found[p.identity()] = true
+			}
+		}
+		if len(found) == 0 || (sweep{member: func(p stat) bool { return isOrBelowOneOf(p, found) }}).kill() {
+			return
+		}
+	}
+}
+
 func (s *Scripts) suspectsPath() string { return s.dir + "." + suspectsFile }
 
 // doubtEmpty follows the killing of a dead watchdog's orphans. It says why more may be left, or returns nothing.
 func (s *Scripts) doubtEmpty(spec *rows.WatchdogSpec, report *rows.WatchdogReport) string {
-	if spec.Surroundings == "" || report.Pid == 0 || suspects(report.PidStart, spec.Surroundings) == nil {
+	if spec.Surroundings == "" || report.Pid == 0 {
+		return ""
+	}
+	if killStained(report.PidStart, spec.Surroundings); suspects(report.PidStart, spec.Surroundings) == nil {
 		return ""
 	}
 	if s.checkEmpty() == nil { // An earlier doubt covers this one.
