@@ -58,6 +58,8 @@ const (
 	BackupPath      = "/backup"
 	// SiteFilePath answers a GET with the site file that the replica started from. It is new in format 5.
 	SiteFilePath = "/site-file"
+	// SiteTimePath answers a GET with site time there, in nanoseconds since 1970. It is new in format 7.
+	SiteTimePath = "/site-time"
 	// HushParameter of that GET is how long the leader is to send other schedulers nothing, as "100ms".
 	HushParameter = "hush"
 	// OnlyTell is the query with which that POST gives nothing, and asks for no promise of a disk.

@@ -25,6 +25,9 @@ func (r *Replica) Export(hush time.Duration, read func(core.Archive) error, done
 	r.Serve(&core.Call{Request: export{&emptypb.Empty{}, hush, read}, Done: func(_ func() proto.Message, err error) { done(err) }})
 }
 
+// SiteTime returns the time by which its rows are dated.
+func (r *Replica) SiteTime() core.Time { return r.clock.Now() }
+
 func (h *host) serve(call *core.Call) {
 	e, ok := call.Request.(export)
 	if !ok {

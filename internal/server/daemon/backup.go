@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -55,4 +56,19 @@ func (d *daemon) serveBackup(w http.ResponseWriter, r *http.Request) error {
 func (d *daemon) serveSiteFile(w http.ResponseWriter, _ *http.Request) error {
 	_, err := w.Write(d.SiteText)
 	return err
+}
+
+func (d *daemon) serveSiteTime(w http.ResponseWriter, _ *http.Request) error {
+	l, now := d.life.Load(), make(chan core.Time, 1)
+	if l == nil {
+		return connect.NewError(connect.CodeUnavailable, "it is starting")
+	}
+	l.post(func() { now <- l.replica.SiteTime() })
+	select {
+	case <-l.over:
+		return connect.NewError(connect.CodeUnavailable, "it is stopping")
+	case t := <-now:
+		_, err := fmt.Fprintln(w, int64(t))
+		return err
+	}
 }

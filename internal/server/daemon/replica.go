@@ -50,6 +50,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
 	api.Admin("GET "+endpoint.SiteFilePath, d.serveSiteFile)
+	api.Admin("GET "+endpoint.SiteTimePath, d.serveSiteTime)
 	server := d.newServer(api)
 	d.admitPilots(server)
 	d.admitPartners(server)

@@ -50,6 +50,8 @@ type manifest struct {
 	Authority string
 	// Begun is a time before any row was copied.
 	Begun time.Time
+	// SiteAhead is what site time adds to that. Formats 1 to 6 lack it.
+	SiteAhead time.Duration `json:",omitempty"`
 	// Uptime is that of the machine which took it, at that time. Formats 1 to 5 lack it.
 	Uptime      uptime
 	SiteFile    string
@@ -88,7 +90,7 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 	}
 	for group, c := range copies {
 		if c.away == nil {
-			count += c.rows
+			count, m.SiteAhead = count+c.rows, c.siteAhead
 		} else {
 			m.Lacks, lacks = append(m.Lacks, group), append(lacks, c.away)
 		}
@@ -121,7 +123,8 @@ type copied struct {
 	// leader is the place of the replica to try first.
 	leader int
 	// siteFile is the one that the parent's leader runs on.
-	siteFile []byte
+	siteFile  []byte
+	siteAhead time.Duration
 	// away, if it is set, says why there is no copy.
 	away error
 }
@@ -151,6 +154,9 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		}
 		if err == nil {
 			err = caller.Learn(ctx, from)
+		}
+		if err == nil {
+			c.siteAhead, err = fetchSiteAhead(ctx, caller, from)
 		}
 		if err == nil && group == core.ParentGroup {
 			c.siteFile, err = fetchSiteFile(ctx, caller, from)

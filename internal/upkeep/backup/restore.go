@@ -113,7 +113,7 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 
 func (b *Backup) parentRestorer() *parent.Restorer {
 	r := parent.NewRestorer()
-	r.Taken, r.Now, r.Site = core.Time(b.Begun.UnixNano()), core.Time(b.now.UnixNano()), b.was
+	r.Taken, r.Now, r.Site = b.taken(), core.Time(b.now.UnixNano()), b.was
 	if !b.ofOneMoment() && !b.Alone {
 		r.ChargedUntil = r.Taken
 	}
@@ -138,7 +138,7 @@ func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
 	state := &rows.BridgeState{Era: b.next, RestoredAlone: b.Alone, Fenced: !b.MachinesAreOff}
-	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), state, b.underway)
+	return bridge.Restore(key, value, b.taken(), state, b.underway)
 }
 
 func (b *Backup) readMember(group int, take func([]*wire.RowChange) error) error {
@@ -195,13 +195,13 @@ func (b *Backup) Seed(config replica.Config) error {
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
-	arrears := child.NewArrears(core.Time(b.Begun.UnixNano()), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife), config.Site.Policy.PreemptibleRate)
+	arrears := child.NewArrears(b.taken(), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife), config.Site.Policy.PreemptibleRate)
 	var drains fleet.SavedDrains
 	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
 		drains = fleet.SavedDrains{}
 		restore = takingDrains(drains, charging(arrears, restore))
 	}
-	restoration := lobby.Restoration{Taken: core.Time(b.Begun.UnixNano()), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
+	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
