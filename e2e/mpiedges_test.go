@@ -41,14 +41,11 @@ func newMPICHSite(t *testing.T) *site {
 	return s
 }
 
-func TestRealMPIWrapperThatEmptiesTheEnvironmentFailsItsStep(t *testing.T) {
+func TestRealMPIWrapperThatEmptiesTheEnvironmentGetsAWarning(t *testing.T) {
 	newMPICHSite(t).wantPrinted("-p ash -N2", map[string]string{
-		`srun sh -c 'exec env -i ./world' >said 2>&1; echo $?; grep -c './world, so it ran alone' said`:         "1\n1",
-		`echo 'exec env -i A=1 "$@"' >wrap; srun sh wrap ./world >/dev/null 2>&1; echo $?`:                      "1",
-		`echo 'env -i ./world' >names; srun sh ./names >/dev/null 2>&1; echo $?`:                                "1",
-		`srun sh -c 'env -i ls ./world' >told 2>&1; echo $?; grep -c 'warning.*./world ran, it ran alone' told`: "0\n1",
-		`srun sh -c 'exec env -i $(env | grep ^PMI_) ./world' 2>&1 | grep -c -e warning -e '/2 sum=1'`:          "2",
-		`srun --mpi=none sh -c 'exec env -i ./world' 2>&1 | grep -c warning; true`:                              "0",
+		`srun sh -c 'exec env -i ./world' 2>&1 | grep -c 'warning.*./world ran, it ran alone'`:         "1",
+		`srun sh -c 'exec env -i $(env | grep ^PMI_) ./world' 2>&1 | grep -c -e warning -e '/2 sum=1'`: "2",
+		`srun --mpi=none sh -c 'exec env -i ./world' 2>&1 | grep -c warning; true`:                     "0",
 	})
 }
 

@@ -39,7 +39,7 @@ func unlessItHas(got, want string) error {
 }
 
 func TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne(t *testing.T) {
-	got := newMPICHSite(t).batch("-p ash -N2", `srun bash -c 'exec -c ./world' >ranks && grep 0/1 ranks || echo right`)
+	got := newMPICHSite(t).batch("-p ash -N2", `srun sh -c 'exec env -i ./world' >ranks && grep 0/1 ranks || echo right`)
 	knownbug.Expect(t, "E31", unlessItHas(got, "right"))
 }
 

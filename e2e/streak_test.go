@@ -70,6 +70,14 @@ func TestAnArrayShunsTheOneNodeOnWhichItsTasksFail(t *testing.T) {
 	s.finish(s.submit(s.spec(4, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
 }
 
+func TestAnArrayWithBadInputsShunsNoNodeForLong(t *testing.T) {
+	s := newSiteFrom(t, machinesSite)
+	spec := s.spec(1, time.Hour, "case $TUTTI_ARRAY_INDEX in 1) sleep 600;; 40) echo yes > reached;; *) sleep 0.3; exit 1;; esac")
+	spec.Array = &tuttiv1.Array{Indices: "1-40"}
+	s.submit(spec)
+	s.read("reached")
+}
+
 func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {
 	s := newSiteWithBadNode(t, 1, "unshare -m") // None is bad, but only root can run two users' scripts.
 	submit := func(user, exclude, script string) uint64 {

@@ -153,3 +153,22 @@ func TestATryOfReadyThatHangsDoesNotUseUpItsLimit(t *testing.T) {
 	db := "name = 'db' | service = true | command = 'exec sleep 600' | ready = 'if mkdir once; then sleep 600; fi' | ready_limit = '15s'"
 	s.finish(s.submitFile("", db, "name = 'model' | needs = ['db'] | command = 'true'"), tuttiv1.State_STATE_COMPLETED)
 }
+
+func TestASlowTryOfReadyOutlastsTheFailuresOfOthers(t *testing.T) {
+	s := newSite(t)
+	db := "name = 'db' | service = true | command = 'exec sleep 600' | ready = 'mkdir lock && sleep 12' | ready_limit = '30s'"
+	s.finish(s.submitFile("", db, "name = 'model' | needs = ['db'] | command = 'true'"), tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestAJobWhoseFencePassesWithEveryAgentAwayWaitsForALookAtItsReceipt(t *testing.T) {
+	s := newSiteFrom(t, "name = 'two'\n[policy]\nnode_timeout = '5s'\n[[cluster]]\nname = 'ash'\nnodes_per_agent = 1\n[[cluster.nodes]]\nnames = 'ash[1-2]'\ncpus = 1\nmemory = '1G'\n")
+	other := must(s.Kill(s.agentOf("ash2")))(t)
+	id := s.running(s.spec(1, 20*time.Second, "echo run >> runs\n"+awaitFile("end"))).Summary.Id
+	must(s.Kill(s.agentOf("ash1")))(t)
+	s.touch("end")
+	time.Sleep(35 * time.Second) // Its fence passes.
+	check(t, other())
+	if s.finish(id, tuttiv1.State_STATE_COMPLETED); s.read("runs") != "run" {
+		t.Error("it ran again")
+	}
+}

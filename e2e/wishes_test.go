@@ -134,3 +134,9 @@ func TestATrapThatAsksForARequeueDoesNotRepeatAWorkflowThatHasEnded(t *testing.T
 		}
 	}
 }
+
+func TestAHelpersTrapDoesNotRepeatAJobThatHasCompleted(t *testing.T) {
+	s := newSite(t)
+	id := s.submit(s.spec(1, time.Hour, "[ -e up ] && exit 1\n(trap '$TUTTI requeue; exit' TERM; echo > up; sleep 600 & wait) &\n"+awaitFile("up"))).Id
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}

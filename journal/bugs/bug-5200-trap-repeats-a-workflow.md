@@ -6,7 +6,7 @@
 
 **Cause.** A request counted in any grace.
 
-**Fix.** It is refused in a piece that is stopped for that end, unless the piece has had a warning or a signal, and so may be part of a checkpoint.
+**Fix.** It is refused in a piece that is stopped for that end, or whose own script has exited (T22-4), unless the piece has had a warning or a signal, and so may be part of a checkpoint.
 
 **Way not taken.** To count a try would still repeat finished work four times, and would hold a sound chain of short runs.
 

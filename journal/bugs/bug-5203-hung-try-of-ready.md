@@ -6,6 +6,6 @@
 
 **Cause.** No try began until the last had ended.
 
-**Fix.** After a third of the limit another begins beside it. To kill the first would fail a command that rightly waits.
+**Fix.** After a third of the limit another begins beside it. To kill the first would fail a command that rightly waits. At first a second try that failed did kill it, as a model tester showed with a lock (T22-2).
 
 **Test.** `TestATryOfReadyThatHangsDoesNotUseUpItsLimit`.

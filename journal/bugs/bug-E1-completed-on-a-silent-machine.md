@@ -11,7 +11,7 @@ The fleet hears it as it would the silent agent, so every rule for late word app
 
 **Ways not taken.** Holding every job at its fence breaks the promise that one whose machine died runs again. Having the next attempt's launcher look would start a workflow's other pieces first.
 
-Later, a fence that passed with no leader, or with no other agent in touch, was lifted with no look. It now stays until five agents have lately been asked (`TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat`). That delays such a run by about 5 s.
+Later, a fence that passed with no leader, or with no other agent in touch, was lifted with no look. It now stays until five agents have lately been asked (`TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat`). At first the job started all the same, since the plan took the fence for a mere time, as a model tester showed (T22-8, `TestAJobWhoseFencePassesWithEveryAgentAwayWaitsForALookAtItsReceipt`). That delays such a run by about 5 s.
 
 **Cost.** A hidden file lies in the working folder until the machine is heard, and for good if it never is.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A program that is merely named, as to `ls`, looked the same.
 
-**Fix.** If no task has joined, and the command or a script that it names gives an MPI program to `env -i`, the step fails. `--mpi=none` allows it.
+**The attempt.** 700ac7f7 failed the step if no task had joined, and the command or a script that it named gave an MPI program to `env -i`.
 
-**What stays open.** Other ways to empty it, such as `exec -c` or Python's. To fail wherever Tutti warns would fail `srun cp ./world /tmp`.
+**Why it lost.** A model tester showed sound steps that then failed: a copy of such a script, another branch of it, and `env -i ./world --version`. Neither those nor a world of one touch anything of Tutti's. It was undone, and the row is open.
 
-**Test.** `TestRealMPIWrapperThatEmptiesTheEnvironmentFailsItsStep`. `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.
+**Test.** `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.

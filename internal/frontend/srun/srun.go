@@ -121,6 +121,6 @@ func (w *words) part(job *step.Job, group *step.Group) *step.Part {
 	for _, warning := range w.warnings {
 		job.Warn(warning)
 	}
-	w.Unjoined = func() error { return w.doubtWireUp(job.Warn) }
+	w.Unjoined = func() { w.doubtWireUp(job.Warn) }
 	return &step.Part{Group: group, Request: &w.Request}
 }

@@ -90,7 +90,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 		j := c.jobs.get(s.Entry.ID)
 		c.planner.NoteOvertaken(s.Entry)
 		overdue := c.env.Now() > jobspec.LastStart(j.spec) // It fails once the clock is no guess.
-		stays := overdue || j.standIn != nil || c.lobby.Stays(j.ID) || c.lingers(j.ID)
+		stays := overdue || j.standIn != nil || c.lobby.Stays(j.ID) || c.lingers(j.ID) || c.awaitsReceipt(j)
 		asPlanned := stays || c.trim(j, &s)
 		if stays || !c.start(j, s) {
 			left = append(left, starts[i])
@@ -140,6 +140,8 @@ func (c *Child) taskOf(j *job) (task *wire.Task, size int) {
 	if task.Script == nil {
 		return task, 0
 	}
-	task.Gid = task.Script.Gid
+	if task.Gid = task.Script.Gid; task.Exclude == "" && j.Asked() == 1 && j.spec.GetDeadline() == 0 {
+		task.Exclude = c.fleet.Shunned(task)
+	}
 	return task, proto.Size(task)
 }

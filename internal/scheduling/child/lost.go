@@ -164,3 +164,8 @@ func (c *Child) expectRerunFrom(id uint64, from core.Time) {
 		return c.planner.Part(id)
 	})
 }
+
+// awaitsReceipt reports whether a job's fence, whose time has come, still stands until a receipt has been looked for.
+func (c *Child) awaitsReceipt(j *job) bool {
+	return j.row.Fence != 0 && c.fleet.AwaitsReceipt(fleet.RunID{Job: j.ID, Attempt: j.row.Attempt - 1})
+}

@@ -49,7 +49,6 @@ func (c *Child) followPreparation(j *job, take []int32) {
 		}
 	}
 	task, _ := c.taskOf(j)
-	task.Exclude = c.fleet.Excludes(task)
 	c.preparer.begin(p, task, take)
 }
 

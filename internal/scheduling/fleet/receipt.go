@@ -52,6 +52,12 @@ func (f *Fleet) awaitsLooks(s *share) bool {
 	return s.asks < lookers || late < 0 || late > staleLooks
 }
 
+// AwaitsReceipt reports whether a run keeps its fence for that.
+func (f *Fleet) AwaitsReceipt(id RunID) bool {
+	r := f.runs[id]
+	return r != nil && r.lostLead != nil && r.lostLead.row.Fence != 0 && f.awaitsLooks(r.lostLead)
+}
+
 // mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once.
 func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 	if f.power.off != nil {

@@ -107,7 +107,6 @@ func (r *Run) deadline() core.Time { return core.Time(r.row.Start).Add(core.Star
 // Launch names nodes for an ordinary job, and starts it. If that cannot be done
 // within core.StartDeadline, the run ends as OUTCOME_NOT_STARTED.
 func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
-	task.Exclude = f.Excludes(task)
 	r, err := f.create(id, task, take, f.env.Now())
 	if err != nil {
 		return nil, err
@@ -127,7 +126,6 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 // LaunchWarily is like Launch, but first has every agent answer. So a machine that is already
 // dead or frozen is told nothing, and the job is known not to have run there.
 func (f *Fleet) LaunchWarily(id RunID, task *wire.Task, take []int32) (*Run, error) {
-	task.Exclude = f.Excludes(task)
 	r, err := f.create(id, task, take, f.env.Now())
 	if err != nil {
 		return nil, err

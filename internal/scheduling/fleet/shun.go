@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -12,8 +11,9 @@ import (
 )
 
 // One user's streak of failures may as well come of bad inputs, so it must cost nobody else a node. But if the same script
-// fares well on another machine, that user's ordinary jobs with that script shun this one for a while.
-const shunFor = 10 * time.Minute
+// fares well on a like machine, that user's ordinary jobs of one node with that script shun this one for a while. A streak on
+// a second machine points to the inputs after all, and ends that.
+const shunFor = 2 * time.Minute
 
 // A strain is the ordinary jobs of one user that have the same script.
 type strain struct {
@@ -31,6 +31,7 @@ type shunning struct {
 
 type endings struct {
 	strain
+	class int
 	// failed has the times of the last few that failed at once in a row. Completed is when the last one completed, if it did.
 	failed    []core.Time
 	completed core.Time
@@ -46,14 +47,14 @@ func strainOf(user, script string) strain { return strain{user, sha256.Sum256([]
 // followStrain takes the end of a script that has run.
 func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
 	all, r, p := &f.unfit.shunning, s.run, s.agent
-	if r.script == nil || r.leased() {
+	if r.script == nil || r.leased() || r.row.Nodes != 1 {
 		return
 	}
 	if all.last == nil {
 		*all = shunning{map[*peer]*endings{}, map[string]map[shun]core.Time{}}
 	}
 	own := strainOf(r.row.Task.User, r.script.Text)
-	now, before := &endings{strain: own}, all.last[p]
+	now, before := &endings{strain: own, class: f.classOf(s)}, all.last[p]
 	switch all.last[p] = now; {
 	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED:
 		now.completed = f.env.Now()
@@ -63,7 +64,16 @@ func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
 	default:
 		now.failed = []core.Time{f.env.Now()}
 	}
-	if len(now.failed) == streakLength && f.strainFaresWell(r, own, p) {
+	if len(now.failed) < streakLength {
+		return
+	}
+	for other, e := range all.last { //nolint:gocritic // any will do
+		if other != p && e.strain == own && len(e.failed) == streakLength {
+			maps.DeleteFunc(all.until[own.user], func(s shun, _ core.Time) bool { return s.script == own.script })
+			return
+		}
+	}
+	if f.strainFaresWell(r, own, p) {
 		if all.until[own.user] == nil {
 			all.until[own.user] = map[shun]core.Time{}
 		}
@@ -73,19 +83,22 @@ func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
 
 // strainFaresWell reports whether a run's script has just completed on another machine, or has run there for the whole of a suspect's streak.
 func (f *Fleet) strainFaresWell(of *Run, own strain, suspect *peer) bool {
-	since := f.unfit.shunning.last[suspect].failed[0]
+	since, class := f.unfit.shunning.last[suspect].failed[0], f.unfit.shunning.last[suspect].class
 	for _, r := range f.runs { //nolint:gocritic // any will do
-		if r.script != nil && r.Status.Started != 0 && core.Time(r.Status.Started) < since && !r.over() && r.row.Task.User == own.user && r.script.Text == of.script.Text {
+		elsewhere := r.lead != nil && r.lead.agent != suspect && f.classOf(r.lead) == class
+		if elsewhere && r.script != nil && r.Status.Started != 0 && core.Time(r.Status.Started) < since && !r.over() && r.row.Task.User == own.user && r.script.Text == of.script.Text {
 			return true
 		}
 	}
 	for _, e := range f.unfit.shunning.last { //nolint:gocritic // any will do
-		if e.strain == own && e.completed != 0 && f.env.Now() < e.completed.Add(shunFor) {
+		if e.strain == own && e.class == class && e.completed != 0 && f.env.Now() < e.completed.Add(shunFor) {
 			return true
 		}
 	}
 	return false
 }
+
+func (f *Fleet) classOf(s *share) int { return f.cluster.Nodes[s.row.Nodes[0]].Class }
 
 // ShunsAny reports whether any of a user's jobs may have more to exclude.
 func (f *Fleet) ShunsAny(user string) bool {
@@ -96,10 +109,10 @@ func (f *Fleet) ShunsAny(user string) bool {
 	return all[user] != nil
 }
 
-// Excludes returns a host list of all the nodes that an ordinary job must not start on.
-func (f *Fleet) Excludes(task *wire.Task) string {
+// Shunned returns a host list of the nodes that such a job shuns.
+func (f *Fleet) Shunned(task *wire.Task) string {
 	if task.Script == nil || !f.ShunsAny(task.User) {
-		return task.Exclude
+		return ""
 	}
 	var nodes []int32
 	own := strainOf(task.User, task.Script.Text)
@@ -108,5 +121,8 @@ func (f *Fleet) Excludes(task *wire.Task) string {
 			nodes = append(nodes, f.nodesOf(s.agent, func(string) bool { return true })...)
 		}
 	}
-	return strings.Trim(task.Exclude+","+f.hostList(f.inOrder(nodes)), ",")
+	return f.hostList(f.inOrder(nodes))
 }
+
+// Excludes returns a host list of all the nodes that a task must not start on.
+func (*Fleet) Excludes(task *wire.Task) string { return task.Exclude }

@@ -84,7 +84,7 @@ func (d *driver) conclude(connected bool) (int, error) {
 	defer signal.Stop(signals)
 	if connected {
 		d.run(signals)
-		d.fail(d.hub.concluded(d.parts), 1)
+		d.hub.concluded(d.parts)
 		d.settleBlame()
 	}
 	if d.caught == 0 && len(d.lost) > 0 {

@@ -2,7 +2,6 @@ package step
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -182,7 +181,7 @@ func (h *hub) absence(m *member) *collapse {
 }
 
 // concluded explains the ends that an MPI library causes without a word.
-func (h *hub) concluded(parts []*Part) (failure error) {
+func (h *hub) concluded(parts []*Part) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if i := slices.IndexFunc(h.ranks, func(m member) bool {
@@ -192,10 +191,9 @@ func (h *hub) concluded(parts []*Part) (failure error) {
 	}
 	for _, p := range parts {
 		if h.worlds == 0 && len(h.ranks) > 1 && p.MPI != NoMPI && p.MPI != Daemons && p.Unjoined != nil {
-			failure = errors.Join(failure, p.Unjoined())
+			p.Unjoined()
 		}
 	}
-	return failure
 }
 
 func (h *hub) hasExited(rank int32) bool {

@@ -21,6 +21,8 @@ const (
 	// WatchGap comes between two rounds of tries, each of which is of watchWidth addresses at the most.
 	WatchGap   = time.Second
 	watchWidth = 3
+	// missesInACut is how many tries in a row must fail for that to be remembered. Fewer can be chance.
+	missesInACut = 3
 )
 
 // Routes remembers how other machines have answered. One that never has may rightly have no route. The zero value will do.
@@ -33,9 +35,12 @@ type Routes struct {
 type route struct {
 	// resolved is the address at which it has answered, if it has. That spares the name servers.
 	resolved string
-	// missed is when it last did not, or zero.
+	// misses counts the tries that have failed since, and missed is when those last made a cut, or zero.
+	misses int
 	missed core.Time
 }
+
+func (r route) failing() bool { return r.misses > 0 || MayBeFelt(r.missed) }
 
 func (r *Routes) route(address string) route {
 	r.mu.Lock()
@@ -47,7 +52,7 @@ func (r *Routes) route(address string) route {
 func (r *Routes) Answered(address string) bool { return r.route(address).resolved != "" }
 
 // Missed reports whether it has lately failed to.
-func (r *Routes) Missed(address string) bool { return MayBeFelt(r.route(address).missed) }
+func (r *Routes) Missed(address string) bool { return r.route(address).failing() }
 
 // MayBeFelt reports whether a cut at some time, which is zero if there was none, could make a script fail now.
 func MayBeFelt(cut core.Time) bool { return cut != 0 && Now().Sub(cut) < CutFelt }
@@ -65,7 +70,7 @@ func (r *Routes) Check(addresses []string) bool {
 func (r *Routes) Cut() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.watched, func(address string) bool { return r.to[address].resolved != "" && MayBeFelt(r.to[address].missed) })
+	return slices.ContainsFunc(r.watched, func(address string) bool { return r.to[address].resolved != "" && r.to[address].failing() })
 }
 
 // Watch goes on trying until ctx ends. Each round has the first address, so nodes that put their next one first see any split at once.
@@ -92,19 +97,24 @@ func (r *Routes) try(addresses []string) {
 	var tries sync.WaitGroup
 	for _, address := range addresses {
 		tries.Go(func() {
+			began := time.Now()
 			conn, err := dialer.Dial("tcp", cmp.Or(r.route(address).resolved, address))
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			known := r.to[address]
 			switch refusal, _ := errors.AsType[*net.OpError](err); {
 			case err == nil:
-				known.resolved = conn.RemoteAddr().String()
+				known.resolved, known.misses = conn.RemoteAddr().String(), 0
 				_ = conn.(*net.TCPConn).SetLinger(0) // Otherwise its port is only kept for a minute.
 				conn.Close()
 			case errors.Is(err, syscall.ECONNREFUSED):
-				known.resolved = refusal.Addr.String()
+				known.resolved, known.misses = refusal.Addr.String(), 0
 			case cutOff(err, 0):
-				known.missed = Now()
+				if known.misses++; known.misses >= missesInACut {
+					known.missed = Now()
+				} else {
+					time.AfterFunc(time.Until(began.Add(WatchGap)), func() { r.try([]string{address}) })
+				}
 			}
 			if r.to == nil {
 				r.to = map[string]route{}

@@ -40,8 +40,8 @@ type Request struct {
 	// Patience bounds the wait for the step's turn.
 	Patience time.Duration
 	MPI      MPI
-	// Unjoined, if set, is called once several tasks have ended, if none of them has joined the world that was offered. Its error fails the step.
-	Unjoined func() error
+	// Unjoined, if set, is called once several tasks have ended, if none of them has joined the world that was offered.
+	Unjoined func()
 	// Umask, if set, replaces the caller's.
 	Umask *uint32
 	// Shared joins the tasks' world to those of the workflow's other pieces.

@@ -43,7 +43,7 @@ func Answer(e *End, visit *wire.Visit, boards Boards) {
 		if conn, err := tether.Lasting(ctx, ways, ways); err == nil {
 			_, _ = conn.Write([]byte{1}) // The session fails too.
 			go e.awaitDeparture(ctx, visit.Hail.From, conn, func() { e.dismiss(visit) })
-			e.serve(e.newSession(conn, func() { e.dismiss(visit) }, false))
+			e.serve(e.watchSession(ctx, visit.Hail.From, e.newSession(conn, func() { e.dismiss(visit) }, false)))
 		}
 	case e == nil && visit.Hail.Again && visit.Hail.From != nobody:
 		// The end of a script that is forgotten may still be delivering, and any answer would close its tunnel.
@@ -76,7 +76,6 @@ func (e *End) admit(visit *wire.Visit) (_ context.Context, known bool) {
 // awaitDeparture ends a tunnel whose far end is gone. That looks like an outage, until the far piece's
 // machine has come to many meetings of its own, and to none of the tunnel's.
 func (e *End) awaitDeparture(ctx context.Context, far int32, conn *tether.Conn, cut func()) {
-	e.watch(ctx, far, conn.Apart)
 	var first time.Time
 	for answers := 0; sleep(ctx, rollCallPause); {
 		if conn.Apart() == 0 {

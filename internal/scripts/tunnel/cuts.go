@@ -22,6 +22,17 @@ func (e *End) watch(ctx context.Context, far int32, apart func() time.Duration) 
 	context.AfterFunc(ctx, func() { e.watched.Delete(w) })
 }
 
+// watchSession returns the session. It is watched only while it has a stream beside that for the scripts' ends.
+func (e *End) watchSession(ctx context.Context, far int32, s *session) *session {
+	e.watch(ctx, far, func() time.Duration {
+		if s.NumStreams() <= 1 {
+			return 0
+		}
+		return s.line.Apart()
+	})
+	return s
+}
+
 // WatchCuts keeps telling of the far pieces whose tunnels are broken, until the script ends.
 func (e *End) WatchCuts(tell func(far int32)) {
 	for sleep(e.running, leastCut/2) {

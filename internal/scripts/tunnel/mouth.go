@@ -120,7 +120,7 @@ func (m *mouth) meet() (*session, error) {
 	if err == nil {
 		if _, refused := io.ReadFull(conn, make([]byte, 1)); refused == nil {
 			go m.awaitDeparture(ctx, m.to, conn, cut)
-			return m.newSession(conn, cut, true), nil
+			return m.watchSession(ctx, m.to, m.newSession(conn, cut, true)), nil
 		}
 		conn.Close()
 		err = errNotRunning

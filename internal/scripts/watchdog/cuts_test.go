@@ -76,8 +76,19 @@ func TestANodeTellsACutFromARouteThatItNeverHad(t *testing.T) {
 	if once.probe(node) {
 		t.Error("a sound route is taken for a cut")
 	}
+	blip := newPeer(t)
+	blip.probe(node)
+	blip.setCut(true)
+	began := time.Now()
+	blip.probe(node)
+	if blip.setCut(false); time.Since(began) < 1500*time.Millisecond {
+		r.eventually("two lost packets are forgotten", func() bool { return !blip.probe(node) })
+	}
 	once.setCut(true)
 	r.eventually("the cut is seen", func() bool { return once.probe(node) })
+	for range 5 {
+		once.probe(node)
+	}
 	if once.setCut(false); !once.probe(node) {
 		t.Error("the cut is forgotten as soon as it has healed")
 	}
@@ -88,7 +99,7 @@ func TestAScriptThatFailsAfterACutHasHealedTellsOfIt(t *testing.T) {
 	r.lead(&wire.Endpoint{Address: other.Addr().String(), Key: "other"})
 	r.eventually("its route is tried", func() bool { return other.calls.Load() > 1 })
 	other.setCut(true)
-	time.Sleep(6 * time.Second)
+	time.Sleep(10 * time.Second)
 	other.setCut(false)
 	r.write("end", "")
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); !end.Unreached {

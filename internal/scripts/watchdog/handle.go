@@ -262,7 +262,7 @@ func (w *handle) conclude() {
 		// Its script may have missed it at any time since its last sign of life.
 		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
 		killOrphans(w.folder, w.spec, report)
-		endLogins(w.spec.Order, report.PidStart)
+		endLogins(w.spec.Order, report.PidStart, func() bool { return false })
 		state.Unfit = w.scripts.doubtEmpty(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {

@@ -12,12 +12,9 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// loginGrace is how long what a job has started by ssh has between SIGTERM and SIGKILL.
-const loginGrace = time.Second
-
 // endLogins follows the end of a share whose watchdog began at a time, in clock ticks. It stops what the job's
 // other nodes have started here by ssh. A machine that has slices, or is reached on loopback, may have more of the job.
-func endLogins(order *wire.StartShare, since uint64) {
+func endLogins(order *wire.StartShare, since uint64, inGrace func() bool) {
 	if !standsBy(order) && !hasOtherShares(order) || order.Setting.GetSlices() != nil || order.Setting.GetBatchEnv() != nil || step.AddressFor(order.Setting.GetHost()) != "" {
 		return
 	}
@@ -35,14 +32,20 @@ func endLogins(order *wire.StartShare, since uint64) {
 		}
 		return isOrBelowOneOf(p, known)
 	}}
-	due := Now().Add(loginGrace)
-	for logins.run(); logins.found && Now() < due; logins.run() {
+	for logins.run(); logins.found && inGrace(); logins.run() {
 		logins.signal = 0
-		time.Sleep(killRetry)
+		time.Sleep(longestNap)
 	}
 	for logins.found && !logins.kill() {
 		time.Sleep(killRetry)
 	}
+}
+
+// inGrace is not for the watchdog's own goroutine.
+func (w *watchdog) inGrace() bool {
+	answer := make(chan bool, 1)
+	w.events <- func() { answer <- Now() < min(w.killAt, w.fence.At) }
+	return <-answer
 }
 
 func isLoginOf(order *wire.StartShare, pid int) bool {

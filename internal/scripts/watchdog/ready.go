@@ -193,22 +193,26 @@ func probe(f folder, spec *rows.WatchdogSpec) error {
 }
 
 // passes makes a try. One that outlasts its patience may have hung or may only be slow, so another begins beside it,
-// and the first to end has the say. The others are then killed.
+// and is repeated for as long as it runs. Once any has passed, the others are killed.
 func passes(try func(context.Context) error, patience time.Duration) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	defer cancel()
 	results := make(chan error, mostTries)
-	for range mostTries {
-		tries.Go(func() { results <- try(ctx) })
+	for running, next := 0, time.After(0); ; {
 		select {
+		case <-next:
+			if running < mostTries {
+				running, next = running+1, time.After(patience)
+				tries.Go(func() { results <- try(ctx) })
+			}
 		case err := <-results:
-			return err == nil
-		case <-time.After(patience):
+			if running, next = running-1, time.After(longestProbePause); err == nil || running == 0 {
+				return err == nil
+			}
 		}
 	}
-	return <-results == nil
 }
 
 // prepareTry becomes the owner, and returns what runs the ready command once, as the script is run.

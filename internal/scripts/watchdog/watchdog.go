@@ -347,7 +347,7 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 		case errors.Is(err, syscall.ECHILD):
 			w.events <- func() {} // The exit has then been judged, for which the group's counters are read.
 			w.tree.cgroup.remove()
-			endLogins(w.order, w.report.PidStart)
+			endLogins(w.order, w.report.PidStart, w.inGrace)
 			w.events <- func() { w.emptied = cmp.Or(w.seenEmpty, Now()) }
 			return
 		}

@@ -76,7 +76,7 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 // stopsOnlyForTheJobsEnd reports whether nothing but that can have prompted a request. A trap that is
 // meant for a preemption would otherwise repeat the job for ever.
 func (w *watchdog) stopsOnlyForTheJobsEnd() bool {
-	ended := w.state.Killed && (w.verdict == wire.Outcome_OUTCOME_COMPLETED || w.verdict == wire.Outcome_OUTCOME_FAILED)
+	ended := w.verdict == wire.Outcome_OUTCOME_COMPLETED || w.verdict == wire.Outcome_OUTCOME_FAILED
 	warned := w.signaller.warning == nil && cmp.Or(w.order.Task.Warning, w.order.Task.Script.GetWarning()) != nil
 	return ended && w.state.Wish == wire.Wish_WISH_UNSPECIFIED && !warned && w.signaller.sent().Count == 0
 }
