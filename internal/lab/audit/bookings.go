@@ -38,10 +38,16 @@ func (h *history) onlyRefused(j *job) bool {
 	return j.isBooking() && j.final == record.Failed && !h.granted(j) && len(j.attempts) == 0
 }
 
-// missedBooking reports whether a booking had cause to fail by a time, with no run. One whose answer
-// was lost may have been refused. Any other needs a fault that kept it from its start.
+// missedBooking reports whether a booking had cause to fail by a time in its booked time, with no run. One whose answer
+// was lost may have been refused. Any other may run only once, and a fault must have hidden whether it began.
 func (h *history) missedBooking(j *job, by float64) bool {
-	return j.isBooking() && len(j.attempts) == 0 && (!h.granted(j) || *j.submit.Begin <= by+blur && h.keptFromStart(j))
+	return j.isBooking() && len(j.attempts) == 0 && (!h.granted(j) || *j.submit.Begin <= by+blur && h.hadItsOnlyTry(j))
+}
+
+func (h *history) hadItsOnlyTry(j *job) bool {
+	return j.submit.NoRequeue && h.keptFromStart(j) && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
+		return hold.Armed != nil && h.faults.during(*hold.Armed-lag, *hold.Armed+armAhead+window, silent|nodeLost, j.groups())
+	})
 }
 
 // keptFromStart reports whether a booking's schedulers or nodes were away when it was to be armed or
@@ -83,6 +89,17 @@ func (h *history) checkBooking(v *Verdict, j *job) {
 	if h.granted(j) && !started && !void && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
 		v.blame(j, "was booked for %v, and did not start then", moment(start))
 	}
+	if h.granted(j) && !void && j.final == record.Failed && len(j.attempts) == 0 && !h.hadItsOnlyTry(j) && !h.stageFailed(j, never) && h.hadRoomAtLast(j) {
+		v.blame(j, "missed its start, and failed though there was room in its booked time")
+	}
+}
+
+// hadRoomAtLast reports whether a booking's clusters were whole, and had nodes for it, as its booked time came to an end.
+func (h *history) hadRoomAtLast(j *job) bool {
+	until, needs := j.lastStart(), h.needs(j)
+	from := until - cleanUp
+	return needs != nil && *j.submit.Begin+window < from && until < h.closed && !h.faults.during(from, until, down|cut, j.groups()) &&
+		!slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, from, until) })
 }
 
 // triesAgain reports whether a promise is in a booking's booked time, and follows an attempt that was armed for its start, or a fault then.

@@ -106,3 +106,14 @@ func TestOnlyAWindowInItsTimeExcusesTheRefusalOfAnAgreedBooking(t *testing.T) {
 		}
 	}
 }
+
+func TestABookingThatAnOutageMadeLateMayFailOnlyForWantOfRoom(t *testing.T) {
+	for limit, blamed := range map[float64]bool{20: false, 300: true} {
+		d := missed()
+		d.submit("booked").Limit = limit
+		d.Faults = append(d.Faults, record.Fault{At: 305, For: 200, Fault: trace.Kill, Target: trace.Parent, Who: trace.AllReplicas})
+		if report := Check(d.Record); report.OK() == blamed || strings.Contains(report.String(), "room in its booked time") != blamed {
+			t.Errorf("with a limit of %v:\n%v", limit, report)
+		}
+	}
+}

@@ -8,7 +8,7 @@ import (
 
 func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
 	var played []uint64
-	Each(t.Context(), Mixed(InARow(1, 80)), runtime.GOMAXPROCS(0), func(result Result) {
+	Each(t.Context(), Mixed(InARow(1, 81)), runtime.GOMAXPROCS(0), func(result Result) {
 		if played = append(played, result.Seed); result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
 		}

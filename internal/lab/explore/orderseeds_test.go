@@ -13,7 +13,7 @@ func TestAReplacementLeavesAHigherJobTheNodeThatItNeedsBesideAbsentOnes(t *testi
 // Only some timings have the urgent workflow agreed while the prolog runs.
 func TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds(t *testing.T) {
 	t.Parallel()
-	for timing := range uint64(12) {
+	for timing := range uint64(150) {
 		r := newRun(1139162766842770)
 		r.timing = timing
 		if err := r.result(nil).Err; err != nil {
