@@ -6,7 +6,7 @@
 
 **Cause.** Only the watchdog enforced the fence.
 
-**Fix.** An agent whose watchdog has stalled past the fence stops the processes below it. When that wakes, it kills or thaws them.
+**Fix.** An agent whose watchdog has stalled past the fence stops the processes below it. When that wakes, it kills or thaws them. In a control group it uses the freezer, since a thaw sends no SIGCONT there, as a model tester read.
 
 **What stays open.** A whole machine that wakes ([bug 5](bug-005-waking-past-the-fence.md)). A check of the wall clock was not built: on a machine whose clock stood still, that too stands until a time server is reached.
 

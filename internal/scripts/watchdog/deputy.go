@@ -19,9 +19,13 @@ func (w *handle) freezeInItsStead() {
 	if watchdog, err := statOf(int(report.Pid)); err != nil || watchdog.start != report.PidStart {
 		return
 	}
+	group := cgroup(w.spec.Cgroup)
+	if w.hasStalled() {
+		group.freeze()
+	}
 	below, _ := lineage.Below(int(report.Pid)) // The next look may find more.
 	for _, pid := range below {
-		if p, err := statOf(pid); err == nil && w.hasStalled() {
+		if p, err := statOf(pid); err == nil && !group.has(pid) && w.hasStalled() {
 			p.signal(syscall.SIGSTOP)
 		}
 	}

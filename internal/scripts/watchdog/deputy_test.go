@@ -26,7 +26,12 @@ func (r *rig) pauseWatchdogOverItsFence(meanwhile func()) (watchdog int) {
 }
 
 func TestAnAgentFreezesAScriptWhoseWatchdogIsPausedAtTheFence(t *testing.T) {
-	r := newRig(t, ticking)
+	t.Run("by signals", func(t *testing.T) { newRig(t, ticking).wantFrozenByAgent("") })
+	t.Run("in a control group", func(t *testing.T) { newRig(t, ticking).wantFrozenByAgent(ownCgroup(t)) })
+}
+
+func (r *rig) wantFrozenByAgent(above cgroup) {
+	r.scripts.takeCgroup(above)
 	watchdog := r.pauseWatchdogOverItsFence(func() {})
 	r.eventually("it stands still", func() bool {
 		before := r.ticks()
