@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 
 	"tutti/internal/contract/knownbug"
@@ -37,4 +38,54 @@ func TestKnownAShortDrainCostsACappedJobItsNodes(t *testing.T) {
 	s.drainBetween(10, 13, "g1")
 	s.RunUntil(30)
 	knownbug.Expect(t, "T19-16", errorIf(s.get("lower").Summary.State == running, "a lower job has taken a node for 20 hours"))
+}
+
+func TestAWorkflowThatBeginsAfterARunHasItsWholeCap(t *testing.T) {
+	s := cappedStage(t)
+	later := job("later", "bea", 60, upTo(on("a", 1), 2), on("b", 1))
+	later.Begin, later.FixedStart = new(200.0), true
+	s.send(0, job("run", "bea", 100, on("a", 2)))
+	s.send(1, later)
+	s.RunUntil(10)
+	if s.setLimit(s.Number("run"), hour) == nil {
+		t.Error("the run was given time that the workflow needs under the cap")
+	}
+	if got := s.wantAt(210, "later", running).Where; got != "a:2+b:1" {
+		t.Errorf("it runs on %s", got)
+	}
+}
+
+func TestAHoldKeepsItsCapFromAHigherJobThatCouldNotUseIt(t *testing.T) {
+	s := cappedStage(t)
+	later := ranked(2, job("later", "bea", 60, on("a", 2)))
+	later.Begin = new(hour)
+	s.send(0, later)
+	s.send(0, job("busy", "zed", 200, on("b", 8)))
+	s.send(1, ranked(1, job("long", "bea", 2*hour, on("a", 2))))
+	s.send(2, job("promised", "bo", 60, on("a", 2), on("b", 1)))
+	s.send(20, job("another", "bo", 2*hour, on("a", 1)))
+	s.wantAt(220, "promised", running)
+	if attempt := s.get("promised").Attempt; attempt != 1 {
+		t.Errorf("it runs as attempt %d", attempt)
+	}
+}
+
+func TestClustersThatDisagreeUnderACapLoseTimeOnlyOnce(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("heavy on a", "bea", 100, on("a", 2)))
+	s.send(0, job("heavy on b", "bo", 100, on("b", 2)))
+	for i := range 6 {
+		s.send(1, job(fmt.Sprint("w", i), []string{"bea", "bo"}[i%2], 1, on("a", 2), on("b", 2)))
+	}
+	s.finish(600).wantStart("w5", 100, 114)
+}
+
+func TestKnownAWorkflowBehindAWaitingJobKeepsItsCapElsewhere(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("busy", "zed", hour, on("b", 8)))
+	s.send(1, job("first", "bea", 60, on("b", 2)))
+	s.send(2, job("both", "bea", 60, on("a", 2), on("b", 1)))
+	s.send(3, job("short", "bea", 60, on("a", 1)))
+	s.RunUntil(30)
+	knownbug.Expect(t, "T23-6", errorIf(s.get("short").Summary.State == pending, "a short job waits on an idle cluster"))
 }

@@ -80,3 +80,12 @@ func TestASingletonKeepsOffTheNodesThatItExcludes(t *testing.T) {
 		})
 	}
 }
+
+func TestASingletonIsNotPaddedWhileEnoughOtherNodesAreIdle(t *testing.T) {
+	s := withGPUs(t, 1, 1, "")
+	s.send(0, reservation("night", 5, hour, on("b", 2)))
+	s.RunUntil(10)
+	spec := sweep(1, singleton(0))
+	spec.Pieces[0].Cluster, spec.Pieces[0].Exclude = "b", "b[1-6]"
+	s.wantAllAt(20, running, s.submitTo(0, spec))
+}

@@ -12,8 +12,8 @@
 | --- | --- |
 | The parent dates each by its owner's queued work | One order everywhere, but it ignores usage, so a heavy user's first passes a light user's second. Not built |
 | The site's order of waiting workflows | Capped ones count for nothing in it. Not built |
-| **Fair-share, until one has passed the cap and had no joint start for 10 s. Then age, until one is promised** | Chosen. Every cluster of a deadlock has such a workflow, and each return to fair-share follows progress |
+| **Fair-share, until one has passed the cap and had no joint start for 5 s. Then age, for 10 minutes and until one is promised** | Chosen. Every cluster of a deadlock has such a workflow, and each return to fair-share follows progress |
 
-**Cost.** Where clusters disagree, the cap idles for 10 s, and the older workflow goes first.
+**Cost.** Where clusters disagree, the cap idles for 5 s, and the older workflow goes first.
 
 **Test:** `TestAnAccountsUsersShareItsCapFairly`, `TestTwoWorkflowsThatEachRankFirstUnderOneClustersCapBothStart`.

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -53,7 +52,7 @@ func (p *Planner) reviewQuota(q *quota) {
 		}
 		if s.Queued() {
 			p.setPassed(s, stage, room.admits(s))
-			s.noteSpare(stage, room.left+s.takes()-s.nodes)
+			s.noteSpare(stage, room)
 			if at := s.inVainAt(room.now); at != 0 && s.stage > stage && !q.byAge {
 				inVainAt = earlierOf(inVainAt, at)
 				room.changeAt = earlierOf(room.changeAt, at)
@@ -67,7 +66,9 @@ func (p *Planner) reviewQuota(q *quota) {
 	}
 	if p.timers.Stop(&q.timer); room.changeAt != 0 {
 		p.timers.Set(&q.timer, core.Time(room.changeAt), func() {
-			q.byAge = q.byAge || inVainAt == room.changeAt
+			if inVainAt == room.changeAt {
+				q.byAge, q.byAgeUntil = true, inVainAt+int64(leastByAge)
+			}
 			p.quotas.count(0, q)
 		})
 	}
@@ -103,16 +104,4 @@ func (p *Planner) roomUnder(q *quota) *capRoom {
 	}
 	slices.SortStableFunc(r.claims, func(a, b lateClaim) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.nodes, b.nodes)) })
 	return r
-}
-
-// noteSpare bounds a range by what a quota has left. The hold that follows is seated afresh, with all its nodes.
-func (s *seat) noteSpare(stage, nodes int) {
-	if s.part == nil || s.part.mostExtra == nil || s.late {
-		return
-	}
-	if s.spare == nil {
-		s.spare = make([]int, len(s.quotas))
-	}
-	s.spare[stage] = min(max(0, nodes), math.MaxInt32)
-	s.part.mostExtra.Store(int32(slices.Min(s.spare)))
 }

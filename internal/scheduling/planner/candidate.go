@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -145,13 +144,8 @@ func (p *pass) standsBack(pt *part, at int64) bool {
 // extras is how many more nodes than it needs each piece would take.
 func (pt *part) extras() []int32 {
 	nodes := make([]int32, len(pt.spec.Pieces))
-	left := int32(math.MaxInt32)
-	if pt.mostExtra != nil {
-		left = pt.mostExtra.Load()
-	}
 	for i, piece := range pt.spec.Pieces {
-		nodes[i] = min(max(piece.MaxNodes-piece.Nodes, 0), 1<<24, left)
-		left -= nodes[i]
+		nodes[i] = min(max(piece.MaxNodes-piece.Nodes, 0), 1<<24)
 	}
 	return nodes
 }

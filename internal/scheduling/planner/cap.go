@@ -14,7 +14,7 @@ import (
 //  1. The owner's runs, holds and admitted entries fit the cap together, so no plan need heed it.
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
 //  3. Owners take turns by fair-share. That differs by cluster, so once a workflow that spans clusters has passed in vain,
-//     those go in an order that all share, at every site, until one is promised. So no two wait for each other.
+//     those go in an order that all share, at every site, for a while and until one is promised. So no two wait for each other.
 //  4. An entry that cannot start yet, for its begin time, for nodes that are out or for its cap elsewhere, is late. It can have no node or hold.
 //     It is planned if the runs leave it room then, and keeps the cap only from lower entries that would not.
 //
@@ -30,8 +30,9 @@ type quota struct {
 	passed int
 	stale  bool
 	timer  timers.Timer
-	// byAge is set while the workflows that span clusters go in the order that all share.
-	byAge bool
+	// byAge is set while the workflows that span clusters go in the order that all share. That ends with the first promise after byAgeUntil.
+	byAge      bool
+	byAgeUntil int64
 	// held has the seats that have holds.
 	held     []*seat
 	yielding timers.Timer
@@ -59,7 +60,7 @@ type seat struct {
 	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
 	held bool
 	over *quota
-	// spare is what each quota had left after its turn, if it has a range of nodes.
+	// spare is what each quota had left after its turn, if it is a part.
 	spare []int
 	// inVainFrom is zero unless it has passed, and its workflow has had no joint start since then.
 	inVainFrom int64
@@ -195,7 +196,7 @@ func (q *Queue) seat(e *Entry) {
 		all.count(s.nodes, list...)
 		for _, under := range list {
 			under.held = append(under.held, s)
-			under.byAge = under.byAge && !s.spans()
+			under.byAge = under.byAge && (!s.spans() || int64(q.planner.env.Now()) < under.byAgeUntil)
 		}
 	} else if i >= 0 {
 		s.over = list[i]

@@ -3,6 +3,8 @@ package planner
 import (
 	"cmp"
 	"slices"
+
+	"tutti/internal/scheduling/plan"
 )
 
 // No plan sees a capped entry, so none would have a lower hold yield to its admin priority. The quota does that itself.
@@ -37,7 +39,7 @@ func (p *Planner) yieldCap(q *quota) {
 		return h.Priority >= s.priority || h.part.isTenant() || h.part.hold.Row.Committed == nil || h.part.hold.Committed().Until <= start
 	})
 	slices.SortFunc(lower, func(a, b *seat) int { return b.compare(a) })
-	lacking, n := s.nodes-(q.Nodes-q.busy-q.admitted), 0
+	lacking, n := s.nodes+p.roomUnder(q).claimedFrom(s)-(q.Nodes-q.busy-q.admitted), 0
 	for ; lacking > 0 && n < len(lower); n++ {
 		lacking -= lower[n].nodes
 	}
@@ -47,4 +49,17 @@ func (p *Planner) yieldCap(q *quota) {
 	for _, h := range lower[:n] {
 		p.displace(h.part.hold, "a job with a higher admin priority took its nodes under their cap")
 	}
+}
+
+// CapNeededAt returns when a hold counts on some of an owner's runs having left their caps, if that is not before a time, or else plan.Never.
+func (p *Planner) CapNeededAt(owner *Member, from int64) int64 {
+	at := int64(plan.Never)
+	for _, q := range p.quotas.of(owner) {
+		for _, s := range q.held {
+			if h := s.part.hold; q.busy > q.Nodes && len(h.spans) > 0 && from < h.spans[0].Until {
+				at = min(at, max(from, h.spans[0].From))
+			}
+		}
+	}
+	return at
 }

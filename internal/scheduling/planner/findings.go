@@ -144,6 +144,7 @@ func (f *findings) reset() {
 
 func (p *Planner) sendAnswers(answers []answer) {
 	for _, a := range answers {
+		p.cutToCaps(a.quote)
 		if a.exact {
 			p.parts.quotes++
 			a.quote.Serial = p.parts.quotes

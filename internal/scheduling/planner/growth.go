@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -15,10 +16,9 @@ const mostSizings = 1 << 14
 // growth returns how far a part's ranges can grow, for starts in [first, last]. It is nil if the steps of its room say that.
 func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []plan.Growth) {
 	line, extras := &p.line.Timeline, pt.extras()
-	capped := pt.mostExtra.Load() == Total(extras)
 	if !p.lifted.any() {
 		steps = line.Growth(pt.Needs, extras, first, last, pt.Length)
-		if steps != nil || !capped { // The room says nothing of a cap.
+		if steps != nil || !pt.underCap { // Only steps can be cut to a cap.
 			return steps
 		}
 	}
@@ -48,7 +48,7 @@ func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []pl
 		}
 		swap(line, spansOf(way), nil)
 		more := line.GrowthAt(pt.Needs, extras, at, pt.Length)
-		if capped {
+		if pt.underCap {
 			lesser(more, extras)
 		}
 		swap(line, nil, spansOf(way))
@@ -57,4 +57,30 @@ func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []pl
 		}
 	}
 	return steps
+}
+
+// noteSpare follows a seat's turn under the quota of some stage.
+func (s *seat) noteSpare(stage int, room *capRoom) {
+	if s.part == nil || s.late {
+		return
+	}
+	if s.spare == nil {
+		s.spare = make([]int, len(s.quotas))
+	}
+	s.spare[stage] = max(0, room.left+s.takes()-s.nodes-room.claimedFrom(s))
+}
+
+// cutToCaps bounds a quote's ranges by what the part's caps have left. The hold that follows is seated afresh, with all its nodes.
+func (p *Planner) cutToCaps(q *wire.Quote) {
+	pt := p.parts.byJob[q.GetJob()]
+	if pt == nil || pt.seat == nil || pt.seat.spare == nil {
+		return
+	}
+	for _, step := range q.Growth {
+		left := slices.Min(pt.seat.spare)
+		for i, n := range step.Nodes {
+			step.Nodes[i] = int32(min(int(n), left))
+			left -= int(step.Nodes[i])
+		}
+	}
 }

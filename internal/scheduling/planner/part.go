@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -91,8 +90,8 @@ type part struct {
 	timer timers.Timer
 	// lapse takes a booked part out of the queue once its start has passed.
 	lapse *timers.Timer
-	// mostExtra is how many nodes its caps leave for its ranges, or nil if it has none. Any goroutine may read it.
-	mostExtra *atomic.Int32
+	// underCap is set if its owner has a cap on nodes. It never changes.
+	underCap bool
 	// asHeld is what it held, if it has lost a hold. It never changes.
 	asHeld []plan.Need
 	// session is the parent's session that last mentioned the part.
@@ -147,14 +146,10 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 		pt.Pad(padding)
 		p.keepPadding(pt)
 	}
-	if Total(pt.extras()) > 0 {
-		pt.mostExtra = &atomic.Int32{}
-		pt.mostExtra.Store(math.MaxInt32)
-	}
 	pt.AllowGrace(time.Duration(spec.Grace))
 	pt.Fenced = spec.Fenced && spec.CandidateOf == 0 && spec.Reservation == ""
 	p.Own(&pt.Entry, spec.Account, spec.User)
-	pt.asHeld = p.needsAsHeld(pt)
+	pt.asHeld, pt.underCap = p.needsAsHeld(pt), p.quotas.of(pt.Owner) != nil
 	var fraction float64
 	for _, need := range pt.Needs {
 		eligible := 0

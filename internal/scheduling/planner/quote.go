@@ -199,7 +199,7 @@ func (p *pass) roomFor(pt *part, at, last int64) (q *wire.Quote) {
 	p.atWorst(pt.family, func() {
 		extras := pt.extras()
 		room := p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length)
-		if q = quoteOf(pt, at, p.now, room); pt.mostExtra == nil {
+		if q = quoteOf(pt, at, p.now, room); Total(extras) == 0 {
 			return
 		}
 		for _, step := range p.growth(pt, room, at, last) {

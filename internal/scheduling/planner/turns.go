@@ -99,7 +99,10 @@ func (t *turns) next() *seat {
 }
 
 // jointPatience is how long a workflow that has passed a cap may be without a joint start, before it has passed in vain.
-const jointPatience = 10 * time.Second
+const jointPatience = 5 * time.Second
+
+// leastByAge keeps clusters that go on disagreeing from losing that time for each workflow.
+const leastByAge = 10 * time.Minute
 
 // inVainAt returns when that will be so of a seat, or zero.
 func (s *seat) inVainAt(now int64) int64 {
