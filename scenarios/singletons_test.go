@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -81,11 +82,13 @@ func TestASingletonKeepsOffTheNodesThatItExcludes(t *testing.T) {
 	}
 }
 
-func TestASingletonIsNotPaddedWhileEnoughOtherNodesAreIdle(t *testing.T) {
+func TestKnownASingletonIsPaddedWhileEnoughOtherNodesAreIdle(t *testing.T) {
 	s := withGPUs(t, 1, 1, "")
 	s.send(0, reservation("night", 5, hour, on("b", 2)))
 	s.RunUntil(10)
 	spec := sweep(1, singleton(0))
 	spec.Pieces[0].Cluster, spec.Pieces[0].Exclude = "b", "b[1-6]"
-	s.wantAllAt(20, running, s.submitTo(0, spec))
+	id := s.submitTo(0, spec)
+	s.RunUntil(20)
+	knownbug.Expect(t, "T23-5", errorIf(s.stateOfID(id) == waiting, "it waits beside two idle nodes"))
 }

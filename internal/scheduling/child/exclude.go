@@ -62,12 +62,7 @@ func (c *Child) keepPadding(j *job) {
 }
 
 func (c plannerHost) InTheWay(piece *tuttiv1.Piece) int32 {
-	for lot, others := range c.fleet.FreeBut(piece.Exclude) {
-		if others < min(piece.Nodes, c.fleet.Free()[lot]) {
-			return c.fleet.InTheWay(piece, piece.Exclude)
-		}
-	}
-	return 0
+	return c.fleet.InTheWay(piece, piece.Exclude)
 }
 
 // trimHold is trim for a singleton's hold. It returns nil if too few nodes are left.

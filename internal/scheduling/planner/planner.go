@@ -39,7 +39,7 @@ type Host interface {
 	Running() []Span
 	// Draining lists the drained nodes that have runs, in a fixed order.
 	Draining() []DrainingNode
-	// InTheWay counts the free nodes that suit a piece, and that it excludes. It is zero if each lot has enough others.
+	// InTheWay counts the free nodes that suit a piece, and that it excludes.
 	InTheWay(*tuttiv1.Piece) int32
 	// SaveAbsences keeps a row for the next leader.
 	SaveAbsences(*rows.ChildAbsences)
