@@ -89,3 +89,14 @@ func TestKnownAWorkflowBehindAWaitingJobKeepsItsCapElsewhere(t *testing.T) {
 	s.RunUntil(30)
 	knownbug.Expect(t, "T23-6", errorIf(s.get("short").Summary.State == pending, "a short job waits on an idle cluster"))
 }
+
+func TestNoLowerJobTakesTheNodesWhileClustersDisagreeUnderACap(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, job("others", "zed", 2*hour, on("a", 6)))
+	s.send(0, job("heavy on a", "bea", 100, on("a", 2)))
+	s.send(0, job("heavy on b", "bo", 99, on("b", 2)))
+	s.send(1, ranked(5, job("older", "bea", 100, on("a", 2), on("b", 2))))
+	s.send(2, ranked(5, job("younger", "bo", 100, on("a", 2), on("b", 2))))
+	s.send(101, job("lower", "nick", hour, on("a", 2)))
+	s.finish(3*hour).wantStart("older", 100, 115)
+}

@@ -53,6 +53,7 @@ func (p *Planner) reviewQuota(q *quota) {
 		if s.Queued() {
 			p.setPassed(s, stage, room.admits(s))
 			s.noteSpare(stage, room)
+			p.followTrial(s)
 			if at := s.inVainAt(room.now); at != 0 && s.stage > stage && !q.byAge {
 				inVainAt = earlierOf(inVainAt, at)
 				room.changeAt = earlierOf(room.changeAt, at)
@@ -68,6 +69,7 @@ func (p *Planner) reviewQuota(q *quota) {
 		p.timers.Set(&q.timer, core.Time(room.changeAt), func() {
 			if inVainAt == room.changeAt {
 				q.byAge, q.byAgeUntil = true, inVainAt+int64(leastByAge)
+				p.timers.Set(&q.turning, p.env.Now().Add(2*jointPatience), func() { p.quotas.count(0, q) })
 			}
 			p.quotas.count(0, q)
 		})

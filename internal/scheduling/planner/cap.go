@@ -33,6 +33,8 @@ type quota struct {
 	// byAge is set while the workflows that span clusters go in the order that all share. That ends with the first promise after byAgeUntil.
 	byAge      bool
 	byAgeUntil int64
+	// turning is set for a while after byAge is, since the other clusters may turn to that order a little later.
+	turning timers.Timer
 	// held has the seats that have holds.
 	held     []*seat
 	yielding timers.Timer

@@ -31,9 +31,12 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if !m.Distant {
 		p.unsettle(pt)
 	}
-	former := pt.From
+	former, hadNone := pt.From, pt.noJoint
+	if pt.noJoint = from == plan.Never; pt.noJoint && pt.seat.isOnTrial() {
+		from = 0
+	}
 	pt.slipsUntil, pt.reach, pt.barredUntil = m.SlipsUntil, m.Reach, m.BarredUntil
-	if pt.seat != nil && pt.seat.stage > 0 && (from == plan.Never) != (former == plan.Never) {
+	if pt.seat != nil && pt.seat.stage > 0 && pt.noJoint != hadNone {
 		p.quotas.count(0, pt.seat.quotas...)
 	}
 	if pt.reach > 0 {

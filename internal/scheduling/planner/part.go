@@ -110,6 +110,8 @@ type part struct {
 	slipsUntil int64
 	// barredUntil is how long a cap, or a lack of nodes, keeps it from starting on another cluster.
 	barredUntil int64
+	// noJoint is set if the parent has said that its workflow has no joint start.
+	noJoint bool
 	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
 	aimed, aimedFar bool
 	former          formerAim

@@ -106,10 +106,36 @@ const leastByAge = 10 * time.Minute
 
 // inVainAt returns when that will be so of a seat, or zero.
 func (s *seat) inVainAt(now int64) int64 {
-	if s.stage == 0 || s.From != plan.Never || !s.spans() {
+	if s.stage == 0 || !s.spans() || !s.part.noJoint {
 		s.inVainFrom = 0
 		return 0
 	}
 	s.inVainFrom = cmp.Or(s.inVainFrom, now)
 	return s.inVainFrom + int64(jointPatience)
+}
+
+// isOnTrial reports whether a seat, which may be nil, has passed by a fair-share on which other clusters may disagree.
+func (s *seat) isOnTrial() bool {
+	if s == nil || s.held || s.late || s.capped() || !s.spans() {
+		return false
+	}
+	return slices.ContainsFunc(s.quotas, func(q *quota) bool {
+		return (!q.byAge || q.turning.Pending()) && slices.ContainsFunc(q.lines, func(l *line) bool { return l.spans && l.owner != s.Owner })
+	})
+}
+
+// followTrial has a part keep its nodes during that, though it has no joint start. Otherwise lower jobs would take them.
+func (p *Planner) followTrial(s *seat) {
+	if s.part == nil || !s.part.noJoint {
+		return
+	}
+	from := int64(plan.Never)
+	if s.isOnTrial() {
+		from = 0
+	}
+	if s.From != from {
+		p.reserveFrom(s.part, from)
+		p.refile(s.part)
+		p.ReplanFor(s.Entry)
+	}
 }
