@@ -14,7 +14,7 @@ func (c *Child) excludedBy(j *job) string {
 		return j.spec.Pieces[0].Exclude
 	}
 	task, _ := c.taskOf(j)
-	return c.fleet.Excludes(task)
+	return task.Exclude
 }
 
 // trim leaves in a start only nodes that the job wants and may have. If that is not what was planned, a new pass must come before any lower start.

@@ -123,6 +123,3 @@ func (f *Fleet) Shunned(task *wire.Task) string {
 	}
 	return f.hostList(f.inOrder(nodes))
 }
-
-// Excludes returns a host list of all the nodes that a task must not start on.
-func (*Fleet) Excludes(task *wire.Task) string { return task.Exclude }
