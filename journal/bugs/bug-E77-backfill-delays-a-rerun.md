@@ -12,3 +12,5 @@ Holds are also moved to make room when the fence is lifted, and not only by the 
 A host does this for a guest only if the fence is as near as a start may slip, so that no home can idle its nodes for long.
 
 **Test:** `TestAJobWhoseMachineIsDeclaredDeadWaitsForNoBackfill`, `TestAPartnerLendsNoNodesOfAFencedWorkflow`.
+
+**What failed.** At first they were lent to nothing. `TestAWorkflowLosesAMachine` then hung, since a job of 3 s could not have the partner's cluster, which is promised to be free again after the node timeout. So jobs of up to a minute still have them, and a job whose machine is declared dead may wait 75 s.
