@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -49,17 +50,29 @@ func TestAnEpilogWithNoPrologIsToldTheSameOnEveryMachine(t *testing.T) {
 }
 
 func TestTheEpilogOfAMachineThatWasLostInItsPrologWaitsForTheJob(t *testing.T) {
+	check(t, loseInProlog(t, func(s *site, node string) func() error { return must(s.Kill(s.agentOf(node)))(t) }, func(*site) { time.Sleep(2 * time.Second) }))
+}
+
+func TestKnownAMachineThatWasCutOffInItsPrologRunsItsEpilogBesideTheJob(t *testing.T) {
+	knownbug.Expect(t, "F34", loseInProlog(t, func(s *site, node string) func() error { return must(s.Isolate(s.agentOf(node)))(t) }, func(s *site) { s.awaitLog(1) }))
+}
+
+// loseInProlog has a machine return once its job runs elsewhere, and reports an epilog that comes before the job's end.
+func loseInProlog(t *testing.T, lose func(s *site, node string) (revive func() error), meanwhile func(*site)) error {
 	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
 		"prolog": "mkdir once || exit 0; echo $SLURMD_NODENAME > node\n" + awaitFile("began"), "epilog": "echo tidies >> log",
 	})
 	id := s.submit(s.spec(1, time.Hour, "echo yes > began\n"+awaitFile("end")+"\necho ends >> log")).Id
 	node := s.read("node")
-	revive := must(s.Kill(s.agentOf(node)))(t)
+	revive := lose(s, node)
 	s.read("began")
 	check(t, revive())
 	s.eventually("its return", func() bool { return !strings.Contains(s.typed("sinfo -h -o %T -n "+node), "down") })
-	time.Sleep(2 * time.Second)
+	meanwhile(s)
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	s.wantLog("ends", "tidies", "tidies")
+	if log := s.awaitLog(3); log[0] != "ends" {
+		return fmt.Errorf("the order was %q", log)
+	}
+	return nil
 }

@@ -36,3 +36,16 @@ func TestAStageInThatEndsWithNoLeaderIsChargedInFull(t *testing.T) {
 		t.Errorf("it is charged %.0f node-seconds of 204", used)
 	}
 }
+
+func TestKnownAPrologIsToldThatSparesAreTheJobsNodes(t *testing.T) {
+	s, told := withPrologs(t, 16, 10, true), 0
+	s.Watch(func(seen sim.Sighting) bool {
+		if nodes := seen.Message.GetToAgent().GetPrepare().GetJob().GetSetting().GetNodes(); nodes != "" {
+			told = max(told, len(expandList(t, nodes)))
+		}
+		return false
+	})
+	s.send(5, job("w", "wendy", 10, on("a", 8), on("b", 8)))
+	s.wantAt(5*minute, "w", completed)
+	knownbug.Expect(t, "E36", errorIf(told > 8, "a piece has 8 nodes, and its prolog is told of %d", told))
+}
