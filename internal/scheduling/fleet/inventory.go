@@ -150,6 +150,8 @@ func (f *Fleet) restore(s *share) {
 	switch r := s.run; {
 	case s.leftBehind():
 		f.giveUpLeftBehind(s)
+	case f.mayOrderAgain(s):
+		f.orderAgain(s)
 	case !s.neverOrdered():
 		f.lose(s)
 	case f.restoreUnordered(s):

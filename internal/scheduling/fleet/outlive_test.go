@@ -1,11 +1,14 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -65,4 +68,40 @@ func TestAScriptThatStartsAgainKeepsTheTimeThatItWasFrozen(t *testing.T) {
 	if order := actors[0].order; order.Share == first || time.Duration(order.Task.Limit+order.Setting.Spent) != time.Hour+2*time.Second {
 		t.Errorf("its order is %v", order)
 	}
+}
+
+func TestAPieceStartsAgainThoughAnotherNodesOrderWentToAnAgentThatHasRestarted(t *testing.T) {
+	if err := restartUnderAnOrder(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownAPieceIsRequeuedIfItsNewScriptsOrderWentToAnAgentThatHasRestarted(t *testing.T) {
+	knownbug.Expect(t, "5700", restartUnderAnOrder(t, 0))
+}
+
+// restartUnderAnOrder restarts a piece, and then a node's agent while its new order is on its way.
+func restartUnderAnOrder(t *testing.T, node int32) error {
+	w := newWorld(t, newCluster(2, 1, 1))
+	a, h := withActors(w)[node], w.hosts[node]
+	w.launch(job1, scriptFor(time.Hour), 2)
+	w.pass(3 * time.Second)
+	first := a.order.Share
+	w.do(func(f *Fleet) { f.restartByOwner(f.Run(job1)) })
+	for end := w.now.Add(time.Second); !w.fleet.JoinsOn(node); w.pass(10 * time.Microsecond) {
+		if w.now > end {
+			t.Fatal("no order was sent")
+		}
+	}
+	h.hangUp()
+	w.pass(time.Second)
+	w.cut(h)
+	a = &actor{w: w, host: h, cast: a.cast}
+	(*a.cast)[node], h.agent = a, agent.New(h.env, w.cluster, h.number, a)
+	w.connect(h)
+	w.pass(time.Second)
+	if got := w.status(job1); got.Outcome != 0 || a.order.GetShare() <= first || w.fleet.JoinsOn(node) {
+		return fmt.Errorf("it is %v", got)
+	}
+	return nil
 }

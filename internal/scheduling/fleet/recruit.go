@@ -381,6 +381,22 @@ func (f *Fleet) restoreUnordered(s *share) bool {
 	return true
 }
 
+// mayOrderAgain reports whether a share that its agent lacks was to stand by for a script that starts again, and still has time to.
+// Its order went to an agent that has since restarted, and no step can have reached it.
+func (f *Fleet) mayOrderAgain(s *share) bool {
+	standsBy := s.joining() && s.run.row.Scripted && !s.row.Lead && s.row.Recruit.Replaces == nil && !s.hasLeft() && !s.run.over()
+	return standsBy && !s.neverOrdered() && f.stayedUp(s) && s.agent.reading() < core.Time(s.row.Window.Closes)
+}
+
+// orderAgain does not await the arming, since the script has begun. A node that is no longer prepared refuses.
+func (f *Fleet) orderAgain(s *share) {
+	s.row.Window = proto.CloneOf(s.row.Window)
+	s.row.Window.Incarnation = s.agent.incarnation
+	f.saveShare(s)
+	f.sendArm(s)
+	f.sendStart(s)
+}
+
 // signals returns those of its run's that have been sent since the share was told to start.
 func (s *share) signals() *wire.Signals {
 	all, before := s.run.row.Signals, s.row.Recruit.GetSignals()
