@@ -14,6 +14,7 @@ import (
 	"tutti/internal/frontend/jobfile"
 	"tutti/internal/frontend/slurm"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // typed runs a line in a shell that has tutti and Slurm's commands, and returns all that it printed.
@@ -243,4 +244,22 @@ func TestAWorkflowRunsAgainIfAnOutageTakesItsWaitingPiecesTime(t *testing.T) {
 	if began := s.read("began"); began == "1" {
 		t.Error("it began in the outage")
 	}
+}
+
+func TestAnEnsemblesMemberIsNotFailedByAServiceThatEndsWithItsModel(t *testing.T) {
+	s := newSite(t)
+	// The model sees its input end as the service exits. One member in several will do, since a busy machine may date the two far apart.
+	const members = 8
+	array := s.submitFile(fmt.Sprintf(`array = "1-%d%%1"`, members),
+		`name = "db" | service = true | command = "mkfifo pipe$TUTTI_JOB_ID; exec 3>pipe$TUTTI_JOB_ID; exit 1" | ready = "test -p pipe$TUTTI_JOB_ID"`,
+		`needs = ["db"] | command = "cat pipe$TUTTI_JOB_ID; sleep 0.03"`)
+	for place := range members {
+		job := s.await(jobspec.TaskID(array, place), "a verdict", func(job *tuttiv1.Job) bool {
+			return jobspec.Finished(job.Summary.State) || jobspec.Held(job.Summary.Cause)
+		})
+		if strings.Contains(job.Summary.Reason, "just as the other pieces completed") {
+			return
+		}
+	}
+	t.Error("no member was held")
 }

@@ -16,8 +16,8 @@ const lastWordsTake = 2 * time.Minute
 
 // withDoubt turns a script's failure that may not be its own into a loss, for which the workflow is held. It
 // is only for an attempt that has ended, so that the other pieces are stopped as for any failure.
-func (w *workflow) withDoubt(v verdict, runs []*wire.RunStatus) verdict {
-	if v.outcome != wire.Outcome_OUTCOME_FAILED || !exited(v.run) || w.spec.Pieces[v.piece].Script == nil {
+func (r *runner) withDoubt(w *workflow, v verdict, runs []*wire.RunStatus) verdict {
+	if v.outcome != wire.Outcome_OUTCOME_FAILED || !exited(v.run) || r.task(w, v.piece).Script == nil {
 		return v
 	}
 	if partners := cutFrom(v.run, runs); partners != nil {
@@ -52,6 +52,6 @@ func (w *workflow) failedAsWorkEnded(v verdict, runs []*wire.RunStatus) bool {
 
 // workMayBeEnding reports whether the other pieces are spared for now, to see whether a service failed only as they hung up.
 func (r *runner) workMayBeEnding(w *workflow, v verdict) bool {
-	piece := w.spec.Pieces[v.piece]
-	return piece.Service && piece.Script != nil && v.outcome == wire.Outcome_OUTCOME_FAILED && !r.reached(w, core.Time(v.run.GetStopped()).Add(jobspec.Simultaneous))
+	return w.spec.Pieces[v.piece].Service && v.outcome == wire.Outcome_OUTCOME_FAILED && r.task(w, v.piece).Script != nil &&
+		!r.reached(w, core.Time(v.run.GetStopped()).Add(jobspec.Simultaneous))
 }

@@ -92,7 +92,7 @@ func (r *runner) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 	}
 	if piece := jobspec.Cause(ends...); piece >= 0 {
 		if v = r.besideLoss(w, w.besideLateCue(verdicts[piece].besideFrozen(runs), runs), runs); over {
-			v = w.withDoubt(v, runs)
+			v = r.withDoubt(w, v, runs)
 		}
 		return v, true
 	}
