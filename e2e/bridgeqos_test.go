@@ -86,19 +86,27 @@ func TestBridgeKeepsAStartOnOtherNodesThanOneThatStaysCompleting(t *testing.T) {
 	s.wantFirstStartKept(id)
 }
 
-func TestBridgeFailsAPieceThatItsPartitionOrAPluginRefuses(t *testing.T) {
-	t.Parallel()
-	s := emptyBridgedSite(t)
-	c := startSlurm(t, "ash", "PartitionName=kept Nodes=ALL ReqResv=YES", "PartitionName=vetted Nodes=ALL")
-	s.slurms[ash] = c
-	check(t, os.WriteFile(filepath.Join(filepath.Dir(c.Conf), "job_submit.lua"), []byte(`function slurm_job_modify() return slurm.SUCCESS end
-function slurm_job_submit(job) return job.partition == "vetted" and slurm.ERROR or slurm.SUCCESS end
-`), 0o644))
-	check(t, os.WriteFile(c.Conf, append(must(os.ReadFile(c.Conf))(t), "JobSubmitPlugins=lua\n"...), 0o644))
+// plugIn restarts ash's controller with a job_submit plug-in, which runs some Lua for each job.
+func (s *bridgedSite) plugIn(lua string) {
+	c := s.slurms[ash]
+	text := "function slurm_job_modify() return slurm.SUCCESS end\nfunction slurm_job_submit(job)\n" + lua + "\nreturn slurm.SUCCESS end\n"
+	check(s, os.WriteFile(filepath.Join(filepath.Dir(c.Conf), "job_submit.lua"), []byte(text), 0o644))
+	check(s, os.WriteFile(c.Conf, append(must(os.ReadFile(c.Conf))(s), "JobSubmitPlugins=lua\n"...), 0o644))
 	s.signal(slurmlocal.Controller, syscall.SIGKILL)
-	check(t, c.Revive(slurmlocal.Controller))
-	s.up("name = 'bridged'\n" + s.table(ash) + ownBirch)
-	for _, partition := range []string{"kept", "vetted"} {
-		s.finish(s.submit(s.charged("true", 1, "", partition, "")).Id, tuttiv1.State_STATE_FAILED)
-	}
+	check(s, c.Revive(slurmlocal.Controller))
+}
+
+func TestBridgeFailsAPieceThatItsPartitionRefusesAndGivesAPluginsReason(t *testing.T) {
+	s := newBridgedSite(t, true, "PartitionName=kept Nodes=ALL ReqResv=YES", "PartitionName=vetted Nodes=ALL")
+	s.plugIn(`if job.partition == "vetted" then slurm.log_user("ask the desk"); return slurm.ERROR end`)
+	s.finish(s.submit(s.charged("true", 1, "", "kept", "")).Id, tuttiv1.State_STATE_FAILED)
+	s.awaitReason(s.submit(s.charged("true", 1, "", "vetted", "")).Id, "ask the desk")
+}
+
+func TestBridgeWorksWithANewPluginThatEditsScriptsAndRefusesRoot(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.plugIn(`if job.account == nil then return slurm.ESLURM_INVALID_ACCOUNT end
+if job.script then job.script = string.gsub(job.script, "\n", "\nexport SITE=1\n", 1) end`)
+	s.finish(s.submit(s.charged("true", 1, "lab", "", "")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.nothingLeft()
 }

@@ -4,6 +4,6 @@
 
 **Cause.** `sbatch` calls that an unspecified error, which was taken for a passing one.
 
-**Fix.** It is a refusal. A plug-in that returns the code of a passing fault is still believed.
+**Fix.** It is a refusal once it has lasted for 10 minutes, and the reason has the plug-in's words. The first version failed the piece at once, and a model tester lost a workflow to a refusal of 10 s.
 
-**Test.** `TestBridgeFailsAPieceThatItsPartitionOrAPluginRefuses`.
+**Tests.** `TestAPluginsRefusalFailsAPartOnlyIfItLasts`, and `TestBridgeFailsAPieceThatItsPartitionRefusesAndGivesAPluginsReason` on real Slurm.

@@ -126,3 +126,14 @@ func TestAPartitionsBoundRefusesAPieceOnlyOnceItsQOSIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAPluginsRefusalFailsAPartOnlyIfItLasts(t *testing.T) {
+	r, part := newRig(t), partOf(1000, 1)
+	r.slurm.vetoes = true
+	for _, seconds := range []float64{0, 590, 640} {
+		r.until(seconds)
+		if q := r.quote(part); q.Turn || q.Refused != (seconds > 600) {
+			t.Errorf("after %g s the quote is %v", seconds, q)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (c *clerk) errands() []errand {
 		}
 		wanted[p.job.key()] = true
 		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && c.view.obstacleIn(c.view.partitions[p.job.Partition]) == "" {
-			making = append(making, submit(p.job, func(err error) { p.failure = err }, refusalPause))
+			making = append(making, submit(p.job, func(err error) { p.submitted(err, c.env.Now()) }, refusalPause))
 		}
 	}
 	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()

@@ -2,12 +2,14 @@ package bridge
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -22,6 +24,16 @@ type probe struct {
 	wanted bool
 	// failure is what came of the last try at submitting it.
 	failure error
+	// vetoed is since when a plug-in has refused it, or zero.
+	vetoed core.Time
+}
+
+func (p *probe) submitted(err error, now core.Time) {
+	if p.failure = err; !errors.Is(err, ErrVetoed) {
+		p.vetoed = 0
+	} else if p.vetoed = cmp.Or(p.vetoed, now); now.Sub(p.vetoed) >= vetoPatience {
+		p.failure = Refusal(err.Error())
+	}
 }
 
 // jobFor returns what Slurm is asked for a piece.

@@ -27,6 +27,8 @@ type stillSlurm struct {
 	state Scan
 	// refusal is what Reserve returns, and pulseRefusal what KeepAlive does.
 	refusal, pulseRefusal error
+	// vetoes has a plug-in refuse every user's job.
+	vetoes bool
 	// aliveUntil is the time in the pulse.
 	aliveUntil core.Time
 	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
@@ -77,6 +79,9 @@ func (s *stillSlurm) Unreserve(label string) error {
 const probePriority = 100
 
 func (s *stillSlurm) Submit(job Submission) error {
+	if s.vetoes && job.User != "" {
+		return ErrVetoed
+	}
 	others := slices.DeleteFunc(slices.Clone(s.state.Jobs), func(j Job) bool { return j.User != job.User || j.State == Over })
 	if s.mostJobs != 0 && len(others) >= s.mostJobs {
 		return ErrTooManyJobs

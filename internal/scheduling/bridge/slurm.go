@@ -47,6 +47,9 @@ var ErrTooManyJobs = errors.New("its owner is at a limit")
 // ErrNoReaper is in the error of a KeepAlive if nothing on Slurm's side would act on it.
 var ErrNoReaper = errors.New("the controller runs no reaper")
 
+// ErrVetoed is in the error of a Submit that a site's plug-in has refused. Nothing says whether that will last.
+var ErrVetoed = errors.New("a plug-in of Slurm's refuses its job")
+
 // A Refusal is Slurm's reason for never taking a job.
 type Refusal string
 

@@ -32,20 +32,22 @@ const (
 	passWord = "pass-"
 )
 
+const scriptMark = "# Tutti made this job."
+
 // EmptyScript is that of each of a bridge's jobs that is never to start.
-const EmptyScript = "#!/bin/sh\n"
+const EmptyScript = "#!/bin/sh\n" + scriptMark + "\n"
 
-const scriptHead = EmptyScript + "# Tutti made this job."
-
-// IsOwn reports whether a batch script is one of a bridge's.
-func IsOwn(script string) bool { return script == EmptyScript || strings.HasPrefix(script, scriptHead) }
+// IsOwn reports whether a batch script is one of a bridge's, to which a site's plug-in may have added, or does nothing.
+func IsOwn(script string) bool {
+	return script == "#!/bin/sh\n" || strings.Contains(script, scriptMark)
+}
 
 // Script returns the job's batch script. The ticket is in it, and not among its arguments
 // or variables, because only the owner and Slurm's admins can read a script. It passes SIGTERM
 // on, because newer versions of Slurm signal only the script itself. The signals that users send a batch
 // script go on to the owner's, which Slurm's never reach, since it has a process group of its own.
 func Script(program, ticket string) string {
-	return fmt.Sprintf(scriptHead+` It waits for its workflow's other pieces, and then runs your script.
+	return fmt.Sprintf("#!/bin/sh\n"+scriptMark+` It waits for its workflow's other pieces, and then runs your script.
 tutti='%[1]s'
 trap : TERM INT HUP USR1 USR2
 # A site's TMPDIR is the script's to empty.

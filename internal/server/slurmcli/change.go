@@ -80,6 +80,9 @@ func (c *Client) Submit(s bridge.Submission) error {
 	} else if err = c.makePilot(&cmd, s); err == nil {
 		err = c.submitPilot(cmd)
 	}
+	if says(err, unspecified) {
+		return fmt.Errorf("%w: %w", bridge.ErrVetoed, err)
+	}
 	// Slurm checks any other limit against the job alone.
 	if !errors.Is(err, bridge.ErrTooManyJobs) && (isFinal(err) || says(err, passesLimit)) {
 		return bridge.Refusal(err.Error())
@@ -158,7 +161,7 @@ func slurmList(list string) string {
 // isFinal reports whether sbatch would refuse the job later too.
 func isFinal(err error) bool {
 	return says(err, "Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid",
-		"Access/permission denied", "submission failed: Unspecified error") // The last is a job_submit plug-in's.
+		"Access/permission denied")
 }
 
 // says reports whether there is an error, with any of some phrases.
@@ -183,7 +186,11 @@ func (c *Client) submit(cmd command) (uint64, error) {
 		return 0, err
 	}
 	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")
-	return strconv.ParseUint(id, 10, 64)
+	number, err := strconv.ParseUint(id, 10, 64)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.given = append(c.given, number)
+	return number, err
 }
 
 // Cancel implements bridge.Slurm. After a crash Slurm gives ids out again, so the name and the

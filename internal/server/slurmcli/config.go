@@ -169,7 +169,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.admission = readAdmission(all, partition)
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
-	read.barsRoot = partition["DisableRootJobs"] == "YES" || c.refusesRoot
+	read.barsRoot = partition["DisableRootJobs"] == "YES" || c.refusesRoot.Load()
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime, read.FixedLead = cmp.Or(c.LeadTime, read.LeadTime), c.LeadTime != 0
@@ -281,7 +281,8 @@ func (c *Client) lacks() (lacks []string) {
 	lacks = append(lacks, config.unusable...)
 	if !config.barsRoot {
 		_, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1"))
-		c.refusesRoot, c.config = err != nil && isRefusalOfRoot(err), nil
+		c.refusesRoot.Store(err != nil && isRefusalOfRoot(err))
+		c.config = nil
 	}
 	if _, err := watchdog.Credential(config.slurmUser, nil); err != nil {
 		lack("it cannot become SlurmUser, %s, who alone may set triggers: %v", config.slurmUser, err)

@@ -1,6 +1,7 @@
 package slurmcli
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -24,11 +25,16 @@ func (r record) jobID() bridge.JobID {
 // markNamesakes reads the script of each job that has such a name and could run, until Slurm has given it once.
 func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 	found, began := map[bridge.JobID]bool{}, time.Now()
+	c.mu.Lock()
+	given := c.given
+	c.given = nil
+	c.mu.Unlock()
 	for _, r := range jobs {
 		if label := c.labelOfJob(r); label == "" || label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver) {
 			continue
 		}
 		is, known := c.namesakes[r.jobID()]
+		known = known || slices.Contains(given, r.jobID().Number)
 		if !known && !isOver(r.state()) && pilots[r.jobID()] == "" && time.Since(began) < scriptsTime {
 			script, _ := c.ask("scontrol", "write", "batch_script", r["JobID"], "-") // The next scan asks again.
 			known = strings.HasPrefix(script, "#!")

@@ -19,16 +19,28 @@ func isTrigger(j *bridge.Job) bool { return j.Label == bridge.Pulse && j.ID == 0
 // beat gives the pulse, which may be nil, a new deadline.
 func (c *Client) beat(config *config, pulse *bridge.Job, deadline string) (err error) {
 	switch {
+	case pulse != nil && !isTrigger(pulse): // A reaper goes by that for as long as it is there.
+		err = c.update(pulse, "Comment="+deadline)
 	case config.barsRoot:
 		if err = c.addToPulse(deadline); err == nil {
 			err = c.clearTriggers(c.pulseCommand(), func(word string) bool { return word != deadline && word != signature })
 		}
-	case pulse != nil:
-		err = c.update(pulse, "Comment="+deadline)
 	default:
 		_, err = c.submit(c.held(config, bridge.Pulse, "--comment="+deadline))
+		c.noteRootsFate(err)
 	}
 	return err
+}
+
+// noteRootsFate has the bridge do without root's jobs, once the controller has refused one for whatever reason.
+func (c *Client) noteRootsFate(err error) {
+	unanswered := says(err, "Unable to contact", "timed out", "temporarily", "Zero Bytes", "standby", "onnection")
+	if says(err, "submission failed", passesLimit) && !unanswered {
+		c.refusesRoot.Store(true)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.config = nil
+	}
 }
 
 func (c *Client) sign(pulse *bridge.Job) error {

@@ -102,6 +102,9 @@ func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err err
 		cmd.args, starter.Name, starter.User = append(cmd.args, "--hold"), c.prefix+sponsor.Label, sponsor.User
 	}
 	if starter.ID, err = c.submit(cmd); err != nil {
+		if !config.barsRoot {
+			c.noteRootsFate(err)
+		}
 		return err
 	}
 	return errors.Join(c.reapAfter(starter.ID), c.Cancel(starter))

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,6 +34,9 @@ var namedLimit = regexp.MustCompile(`error: (\w+)\n.*Job violates accounting/QOS
 // passesLimit goes before the name of that limit in an error.
 const passesLimit = "the job would pass "
 
+// unspecified ends sbatch's last line if a job_submit plug-in has refused a job. Its own words come before that.
+const unspecified = "submission failed: Unspecified error"
+
 // A Client is one cluster's bridge.Slurm.
 type Client struct {
 	site.Slurm
@@ -40,8 +44,8 @@ type Client struct {
 	prefix string
 	// ticket has what every pilot is told. A reaper has none.
 	ticket *wire.PilotTicket
-	// refusesRoot is set if Check has found that Slurm takes no job of root's.
-	refusesRoot bool
+	// refusesRoot is set once Slurm has refused a job of root's.
+	refusesRoot atomic.Bool
 
 	// sleepers and namesakes are for one scan at a time.
 	sleepers  sleepers
@@ -53,6 +57,8 @@ type Client struct {
 	// config is the last that was read, or nil.
 	config  *config
 	numbers numbers
+	// given has the numbers of the jobs that it has submitted since the last scan.
+	given []uint64
 	// last is the last scan, or nil.
 	last *bridge.Scan
 	// pulse is the job that KeepAlive keeps, or nil. It has done so since pulseAt, and last called for a reaper at reaperAt.
@@ -116,6 +122,8 @@ func (c *Client) run(cmd command) (string, error) {
 	cause := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: ")
 	if limit := namedLimit.FindStringSubmatch(complaint.String()); limit != nil {
 		cause = passesLimit + limit[1]
+	} else if strings.HasSuffix(cause, unspecified) && len(lines) > 1 {
+		cause += ": " + strings.TrimPrefix(lines[len(lines)-2], cmd.name+": error: ")
 	}
 	return "", fmt.Errorf("%s: %.300s", cmd.name, strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
 }
