@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -42,7 +43,17 @@ func (c *Client) tryAfter(ctx context.Context, s *scheduler, request *tuttiv1.Up
 		return nil, err
 	}
 	request.Proposal = proposed.Proposal
-	if err = c.checkCircle(ctx, request, true); err == nil {
+	looking, done := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	renewals.Go(func() {
+		renewal := &tuttiv1.UpdateRequest{Id: request.Id, Propose: request.After, Proposal: request.Proposal}
+		for sleep(looking, jobspec.PreparedLife/3); looking.Err() == nil; sleep(looking, jobspec.PreparedLife/3) {
+			_, _ = call(looking, s, reads, api.Update, renewal) // If it lapses, the change itself says so.
+		}
+	})
+	err = c.checkCircle(ctx, request, true)
+	done()
+	if renewals.Wait(); err == nil {
 		response, err := call(ctx, s, writes, api.Update, request)
 		if failure, ok := errors.AsType[*Error](err); ok && strings.Contains(failure.Message, jobspec.ProposalLapsed) {
 			return nil, errRival

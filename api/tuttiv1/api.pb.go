@@ -3795,7 +3795,7 @@ type UpdateRequest struct {
 	AddToLimit float64 `protobuf:"fixed64,550,opt,name=add_to_limit,json=addToLimit,proto3" json:"add_to_limit,omitempty"`
 	// Propose goes alone, and changes nothing. For 15 s, Details shows these dependencies to others who look for a circle.
 	Propose *Dependencies `protobuf:"bytes,551,opt,name=propose,proto3" json:"propose,omitempty"`
-	// Proposal goes with after. The change is refused unless that one still stands. By itself, it withdraws it.
+	// Proposal goes with after. The change is refused unless that one still stands. By itself, it withdraws it, and with propose it renews it.
 	Proposal      uint64 `protobuf:"fixed64,552,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -45,7 +45,7 @@ func (c *Child) maySendAhead() bool {
 	d, bytes := &c.dispatcher, 0
 	d.crossings = slices.DeleteFunc(d.crossings, func(x crossing) bool {
 		sent, arrived := c.fleet.SentAhead(x.run)
-		if sent && !arrived {
+		if !arrived && c.fleet.Addressed(x.run) {
 			bytes += x.bytes
 		} else if arrived && c.env.Now().Sub(x.since) < promptStart {
 			d.carried = max(d.carried, x.bytes)

@@ -96,7 +96,13 @@ func (f *Fleet) SendToBerth(id RunID, script *tuttiv1.Script) {
 // SentAhead reports whether a run's script is being sent so, and whether all of it is known to be there.
 func (f *Fleet) SentAhead(id RunID) (sent, arrived bool) {
 	c := f.parcelOf[id]
-	return c != nil, c != nil && c.to != nil && c.to.state == present && !slices.Contains(f.dispatchTo(c.to).waiting, c)
+	return c != nil, f.Addressed(id) && !slices.Contains(f.dispatchTo(c.to).waiting, c)
+}
+
+// Addressed reports whether such a script has an agent to go to. Otherwise it takes up no link.
+func (f *Fleet) Addressed(id RunID) bool {
+	c := f.parcelOf[id]
+	return c != nil && c.to != nil && c.to.state == present
 }
 
 func (f *Fleet) dropParcel(id RunID) {

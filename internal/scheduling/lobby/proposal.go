@@ -37,6 +37,9 @@ func (l *Lobby) propose(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := jobspec.MayUpdate(owner, call.User, call.Admin, change); err != nil {
 		return err
 	}
+	if request.Propose != nil && request.Proposal != 0 {
+		return l.renew(call, request)
+	}
 	if request.Propose != nil || l.sweeps.proposals[id].token == request.Proposal {
 		l.dropProposal(id)
 	}
@@ -50,10 +53,24 @@ func (l *Lobby) propose(call *core.Call, request *tuttiv1.UpdateRequest) error {
 			l.sweeps.proposals = map[uint64]proposal{}
 		}
 		l.sweeps.proposals[id] = p
-		l.timers.Set(p.lapse, l.env.Now().Add(jobspec.PreparedLife), func() { l.dropProposal(id) })
+		l.letStand(id)
 	}
 	l.env.Reply(call, &tuttiv1.UpdateResponse{Proposal: p.token}, nil)
 	return nil
+}
+
+// renew makes no proposal, since one must stand without a break.
+func (l *Lobby) renew(call *core.Call, request *tuttiv1.UpdateRequest) error {
+	if l.sweeps.proposals[request.Id].token != request.Proposal {
+		return connect.NewError(connect.CodeFailedPrecondition, jobspec.ProposalLapsed)
+	}
+	l.letStand(request.Id)
+	l.env.Reply(call, &tuttiv1.UpdateResponse{Proposal: request.Proposal}, nil)
+	return nil
+}
+
+func (l *Lobby) letStand(id uint64) {
+	l.timers.Set(l.sweeps.proposals[id].lapse, l.env.Now().Add(jobspec.PreparedLife), func() { l.dropProposal(id) })
 }
 
 func (l *Lobby) dropProposal(id uint64) {
