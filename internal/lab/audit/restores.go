@@ -42,9 +42,14 @@ func (h *history) revived(j *job, after float64) bool {
 }
 
 // attemptsKnownAt leaves out those that an admin asked for, after a restore had forgotten that the job was complete by then.
-func (h *history) attemptsKnownAt(j *job, at float64) []*attempt {
+// They count for a dependent that the same cluster started once it had forgotten.
+func (h *history) attemptsKnownAt(j, dependent *job, at float64) []*attempt {
+	together := !j.workflow && !dependent.workflow && slices.Equal(j.groups(), dependent.groups())
 	for i := 1; i < len(j.attempts); i++ {
 		last, next := j.attempts[i-1], j.attempts[i]
+		if together && h.forgot(j.ownScheduler()[0], last, at-lag) {
+			continue
+		}
 		if last.completed() && h.forgot(j.ownScheduler()[0], last, next.firstStart) && last.lastEnd <= at+blur {
 			return j.attempts[:i]
 		}

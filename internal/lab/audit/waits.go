@@ -72,7 +72,7 @@ func (h *history) unmet(j *job, w wait, start float64) string {
 	for _, id := range w.After() {
 		before := h.standsFor(id)
 		for _, other := range before {
-			n, heard := len(h.attemptsKnownAt(other, start)), start
+			n, heard := len(h.attemptsKnownAt(other, j, start)), start
 			if n > 0 && other.attempts[n-1].completed() && j.workflow != other.workflow {
 				if end := other.attempts[n-1].lastEnd; !h.faults.butFailovers().during(end, end, down|cut, slices.Concat(j.groups(), other.groups())) {
 					heard = end // Another scheduler does not forget that end.

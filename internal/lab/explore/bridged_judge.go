@@ -124,7 +124,7 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 	for _, event := range final.History {
 		if event.Start != 0 {
 			promise = event
-		} else if strings.HasPrefix(event.Text, "gave up") && promise != nil && r.filledItsLimit(w, final, promise) {
+		} else if promise != nil && r.filledItsLimit(w, final, promise, event) {
 			continue
 		}
 		if yielded > 0 && strings.HasSuffix(event.Text, "its site could not keep its nodes for the start") {

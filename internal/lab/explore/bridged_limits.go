@@ -2,12 +2,12 @@ package explore
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/slurmsim"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // A filler is an ordinary job that has one of its owner's places under a limit of Slurm's.
@@ -37,12 +37,11 @@ func (r *bridgedRun) countedAgainstLimit(c *slurmCluster, user string, program s
 
 // filledItsLimit reports whether a lost start is the known bug E74: a lower job of its owner's began once its nodes were
 // held, and still had a place when its pilot needed one.
-func (r *bridgedRun) filledItsLimit(w *bridgedWorkflow, job *tuttiv1.Job, promise *tuttiv1.Event) bool {
+func (r *bridgedRun) filledItsLimit(w *bridgedWorkflow, job *tuttiv1.Job, promise, loss *tuttiv1.Event) bool {
 	const gateTime = 15 * time.Second
 	at := func(seconds float64) core.Time { return core.TimeOf(seconds - r.sim.SiteAhead(w.home, r.sim.Now())) }
 	return slices.ContainsFunc(r.fillers, func(f *filler) bool {
-		there := func(piece *tuttiv1.Piece) bool { return piece.Cluster == f.cluster.Name }
-		return f.user == w.spec.User && slices.ContainsFunc(slices.Collect(jobspec.EveryOption(w.spec.Pieces)), there) &&
+		return f.user == w.spec.User && strings.HasPrefix(loss.Text, "gave up") && strings.Contains(loss.Text, f.cluster.Name+": Slurm did not start its job") &&
 			f.submitted > at(job.Summary.Submitted) &&
 			f.from > at(promise.At).Add(-slurmSaves-newsTime) && f.from < at(promise.Start) && f.until > at(promise.Start).Add(-gateTime)
 	})

@@ -20,7 +20,7 @@ func TestALowerJobOfItsOwnersCostsNoWorkflowItsStart(t *testing.T) {
 	var wrong error
 	if job.Attempt > 1 {
 		wrong = fmt.Errorf("its history is %v", job.History)
-		if !r.filledItsLimit(&bridgedWorkflow{spec: job.Spec}, job, job.History[1]) {
+		if !r.filledItsLimit(&bridgedWorkflow{spec: job.Spec}, job, job.History[1], job.History[2]) {
 			t.Error("the judge does not know it for this bug")
 		}
 	}
