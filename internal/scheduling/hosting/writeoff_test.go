@@ -1,12 +1,14 @@
 package hosting_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 )
 
 func (r *rig) wantHistory(states ...tuttiv1.State) []*tuttiv1.Summary {
@@ -105,4 +107,23 @@ func TestAHostDoesNotCallAGuestNotRunningWhenAskedToSignalIt(t *testing.T) {
 	if p.wait(time.Second); answer.Err == nil || !strings.Contains(answer.Err.Error(), "can only cancel") {
 		t.Errorf("the answer is %v", answer)
 	}
+}
+
+func TestACompletedGuestThatItsHostHasCancelledDoesNotRunAgain(t *testing.T) {
+	p := newPair(t)
+	p.host.runtime = 5 * time.Second
+	id := p.submit(workflow(60, here(1), there(1)))
+	p.wait(10 * time.Second)
+	p.host.call(p.host.parent, &tuttiv1.CancelRequest{Id: firstGuest})
+	p.wait(2 * time.Second)
+	p.home.call(p.home.parent, &tuttiv1.UpdateRequest{Id: id, Requeue: true})
+	p.wait(2 * time.Minute)
+	if p.host.partner().Guests != 0 {
+		t.Error("the host still keeps it")
+	}
+	var wrong error
+	if len(p.host.call(p.host.parent, &tuttiv1.HistoryRequest{}).(*tuttiv1.HistoryResponse).Jobs) > 1 {
+		wrong = errors.New("it ran again as another guest")
+	}
+	knownbug.Expect(t, "5408", wrong)
 }
