@@ -132,7 +132,9 @@ func (s *scheduler) submitChunk(ctx context.Context, open []entry) []entry {
 	err := s.repeatNoting(ctx, writes, func(ctx context.Context, replica api) error {
 		request := &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, len(open))}
 		for i, e := range open {
-			request.Specs[i] = e.spec
+			if request.Specs[i] = e.spec; e.doubtful {
+				request.Specs[i] = asRepeat(e.spec)
+			}
 		}
 		response, err := replica.SubmitBatch(ctx, request)
 		itemized = err == nil && len(response.Results) == len(open)

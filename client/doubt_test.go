@@ -50,3 +50,28 @@ func TestASpecThatCannotBeSentTakesNoOtherWithIt(t *testing.T) {
 		t.Errorf("results = %v", results)
 	}
 }
+
+func TestAKeyIsNotFreshAfterALostAnswer(t *testing.T) {
+	var tries atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		spec := submission(call)
+		if batch, ok := call.Request.(*tuttiv1.SubmitBatchRequest); ok {
+			spec = batch.Specs[0]
+		}
+		if spec == nil {
+			return follow(call, 0)
+		}
+		first := tries.Add(1)%2 == 1
+		if spec.FreshKey != first {
+			t.Errorf("try %d was %v", tries.Load(), spec)
+		}
+		if first {
+			return nil, connect.NewError(connect.CodeInternal, "the answer was lost")
+		}
+		return nil, connect.NewError(connect.CodeInvalidArgument, "enough")
+	})
+	_, _ = c.Submit(ctx, on("basalt"))
+	if c.SubmitBatch(ctx, []*tuttiv1.JobSpec{on("basalt")}); tries.Load() != 4 {
+		t.Errorf("there were %d tries", tries.Load())
+	}
+}

@@ -44,13 +44,23 @@ func (c *Client) submit(ctx context.Context, spec *tuttiv1.JobSpec, origin uint6
 				return job, err
 			}
 		}
-		response, err := call(ctx, bound, writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
+		request := &tuttiv1.SubmitRequest{Spec: spec, Origin: origin}
+		response, err := callNoting(ctx, bound, writes, api.Submit, request, func() { request.Spec = asRepeat(request.Spec) })
 		failure, failed := errors.AsType[*Error](err)
 		if !failed || failure.stale == nil {
 			return response.GetJob(), withKey(err, spec.Key)
 		}
 		spec = afterRefusals(spec, failure.stale)
 	}
+}
+
+// asRepeat returns the spec that follows a try with no answer. That may have made a job which a restore has since lost.
+func asRepeat(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	if spec.FreshKey {
+		spec = proto.CloneOf(spec)
+		spec.FreshKey = false
+	}
+	return spec
 }
 
 // afterRefusals returns the spec that proves a try newer than its key's refusals. No earlier try has made a job, or ever will.

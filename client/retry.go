@@ -24,11 +24,18 @@ const (
 // call repeats a request until it is answered or ctx ends.
 func call[Request proto.Message, Response any](ctx context.Context, s *scheduler, e effect,
 	method func(api, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return callNoting(ctx, s, e, method, request, func() {})
+}
+
+// callNoting is call with the doubt of repeatNoting.
+func callNoting[Request proto.Message, Response any](ctx context.Context, s *scheduler, e effect,
+	method func(api, context.Context, Request) (Response, error), request Request, doubt func(),
 ) (response Response, err error) {
-	err = s.repeat(ctx, e, func(ctx context.Context, replica api) (err error) {
+	err = s.repeatNoting(ctx, e, func(ctx context.Context, replica api) (err error) {
 		response, err = method(replica, ctx, request)
 		return unlessMalformed(err, request)
-	})
+	}, doubt)
 	if heard, ok := ctx.Value(heardKey{}).(func()); ok && err == nil {
 		heard()
 	}
@@ -56,10 +63,6 @@ func unlessMalformed(err error, request proto.Message) error {
 		}
 	}
 	return err
-}
-
-func (s *scheduler) repeat(ctx context.Context, e effect, send func(context.Context, api) error) error {
-	return s.repeatNoting(ctx, e, send, func() {})
 }
 
 // repeatNoting calls doubt after each try that had no answer and may have taken effect.

@@ -246,3 +246,38 @@ func TestAScriptThatWasDueToRestartAtTheBackupGoesOn(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.awaitStarts(id, 2)
 }
+
+func TestARunWhoseScriptWasDueToStartAgainAtTheBackupIsChargedAndToldOfOnce(t *testing.T) {
+	for _, found := range []bool{false, true} {
+		t.Run(fmt.Sprint("found=", found), func(t *testing.T) {
+			sh, s := newOperatedSite(t, machines("1m"))
+			spec := s.spec(1, time.Hour, `trap 'until [ -e saved ]; do sleep 0.1; done; exit' TERM; `+countsItsStarts)
+			spec.Grace = new(60.0)
+			id := s.running(spec).Summary.Id
+			s.awaitStarts(id, 1)
+			time.Sleep(8 * time.Second) // It is to be charged for.
+			sh.run(0, "restart-piece", fmt.Sprint(id, "+0"))
+			sh.run(0, "backup", "site.zip")
+			s.touch("saved")
+			s.awaitStarts(id, 2)
+			if found {
+				s.restoreAlone(sh, "ash")
+				s.awaitAdoption(id)
+			}
+			s.touch(fmt.Sprint("end", id))
+			job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+			lasted := job.Ended - job.Summary.Start
+			if !found {
+				sh.run(0, "down")
+				sh.run(0, "restore", "site.zip")
+				sh.run(0, "up")
+				sh.run(0, "cancel", fmt.Sprint(id))
+				job = s.finish(id, tuttiv1.State_STATE_CANCELLED)
+			}
+			s.wantCharge(job, 4, lasted+2)
+			if history := fmt.Sprint(job.History); !strings.Contains(history, "started") || strings.Contains(history, "requeued") == found {
+				t.Errorf("its history is %s", history)
+			}
+		})
+	}
+}

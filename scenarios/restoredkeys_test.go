@@ -61,3 +61,15 @@ func TestARestoredParentTakesAKeyOnlyOnceItsClustersHaveToldAllOfTheirs(t *testi
 		t.Errorf("the key gave %d, %v", id, err)
 	}
 }
+
+func TestARestoredParentTakesAFreshKeyWhileAClusterIsAway(t *testing.T) {
+	s := replicated(t)
+	s.restore(parent, 5, 60, 70)
+	s.send(62, fault(trace.Kill, "b", trace.AllReplicas, hour))
+	s.RunUntil(80)
+	spec := job("new", "ann", 5, on("a", 1), on("b", 1)).Submission(s.Zero(), s.Number)
+	spec.FreshKey = true
+	if _, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec}); err != nil {
+		t.Error(err)
+	}
+}

@@ -556,7 +556,8 @@ type ChildJob struct {
 	// Lingers marks a finished job of which a stage-in or an epilog may still be running.
 	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	// StagedIn is the last attempt for which its prepare command may have begun.
-	StagedIn      uint32 `protobuf:"varint,831,opt,name=staged_in,json=stagedIn,proto3" json:"staged_in,omitempty"`
+	StagedIn      uint32            `protobuf:"varint,831,opt,name=staged_in,json=stagedIn,proto3" json:"staged_in,omitempty"`
+	Requeue       *ChildJob_Requeue `protobuf:"bytes,946,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +772,13 @@ func (x *ChildJob) GetStagedIn() uint32 {
 		return x.StagedIn
 	}
 	return 0
+}
+
+func (x *ChildJob) GetRequeue() *ChildJob_Requeue {
+	if x != nil {
+		return x.Requeue
+	}
+	return nil
 }
 
 // ChildPart is a workflow's part that waits near the front of the queue.
@@ -1294,6 +1302,76 @@ func (x *ChildAbsences_Peak) GetUntil() int64 {
 	return 0
 }
 
+// Requeue is what it takes to undo that of a restored attempt, which may yet be found running.
+type ChildJob_Requeue struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attempt     uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	At          int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	NodeSeconds float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// History is the job's as it was before.
+	History       []*tuttiv1.Event `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildJob_Requeue) Reset() {
+	*x = ChildJob_Requeue{}
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildJob_Requeue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildJob_Requeue) ProtoMessage() {}
+
+func (x *ChildJob_Requeue) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildJob_Requeue.ProtoReflect.Descriptor instead.
+func (*ChildJob_Requeue) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *ChildJob_Requeue) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ChildJob_Requeue) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *ChildJob_Requeue) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *ChildJob_Requeue) GetHistory() []*tuttiv1.Event {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // Claim is nodes of each lot, held for a start. A lot is a class, unless a
 // maintenance window divides that.
 type ChildHold_Claim struct {
@@ -1319,7 +1397,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[11]
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1409,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[11]
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1512,7 @@ type ChildReservation_Take struct {
 
 func (x *ChildReservation_Take) Reset() {
 	*x = ChildReservation_Take{}
-	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	mi := &file_tutti_rows_child_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1524,7 @@ func (x *ChildReservation_Take) String() string {
 func (*ChildReservation_Take) ProtoMessage() {}
 
 func (x *ChildReservation_Take) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	mi := &file_tutti_rows_child_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1592,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xf4\x06\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xb1\b\n" +
 	"\bChildJob\x12\x17\n" +
 	"\x06unseen\x18\xb1\a \x01(\x04R\x06unseen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
@@ -1543,7 +1621,13 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
 	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparation\x12\x19\n" +
 	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1c\n" +
-	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedInB\n" +
+	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedIn\x127\n" +
+	"\arequeue\x18\xb2\a \x01(\v2\x1c.tutti.rows.ChildJob.RequeueR\arequeue\x1a\x81\x01\n" +
+	"\aRequeue\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12!\n" +
+	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12)\n" +
+	"\ahistory\x18\x04 \x03(\v2\x0f.tutti.v1.EventR\ahistoryB\n" +
 	"\n" +
 	"\b_chargedJ\x04\b[\x10\\\"f\n" +
 	"\tChildPart\x12$\n" +
@@ -1628,7 +1712,7 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),          // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),            // 1: tutti.rows.ChildState
@@ -1642,55 +1726,58 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildHold)(nil),             // 9: tutti.rows.ChildHold
 	(*ChildReservation)(nil),      // 10: tutti.rows.ChildReservation
 	(*ChildAbsences_Peak)(nil),    // 11: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),       // 12: tutti.rows.ChildHold.Claim
-	(*ChildReservation_Take)(nil), // 13: tutti.rows.ChildReservation.Take
-	(*wire.RunStatus)(nil),        // 14: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),       // 15: tutti.v1.JobSpec
-	(tuttiv1.State)(0),            // 16: tutti.v1.State
-	(*tuttiv1.Event)(nil),         // 17: tutti.v1.Event
-	(*Ticket)(nil),                // 18: tutti.rows.Ticket
-	(*tuttiv1.Correction)(nil),    // 19: tutti.v1.Correction
-	(*Preparation)(nil),           // 20: tutti.rows.Preparation
-	(*wire.Part)(nil),             // 21: tutti.wire.Part
-	(*wire.Task)(nil),             // 22: tutti.wire.Task
-	(*wire.Hope)(nil),             // 23: tutti.wire.Hope
-	(*wire.Room)(nil),             // 24: tutti.wire.Room
-	(*wire.Payer)(nil),            // 25: tutti.wire.Payer
-	(*wire.Reserved)(nil),         // 26: tutti.wire.Reserved
+	(*ChildJob_Requeue)(nil),      // 12: tutti.rows.ChildJob.Requeue
+	(*ChildHold_Claim)(nil),       // 13: tutti.rows.ChildHold.Claim
+	(*ChildReservation_Take)(nil), // 14: tutti.rows.ChildReservation.Take
+	(*wire.RunStatus)(nil),        // 15: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),       // 16: tutti.v1.JobSpec
+	(tuttiv1.State)(0),            // 17: tutti.v1.State
+	(*tuttiv1.Event)(nil),         // 18: tutti.v1.Event
+	(*Ticket)(nil),                // 19: tutti.rows.Ticket
+	(*tuttiv1.Correction)(nil),    // 20: tutti.v1.Correction
+	(*Preparation)(nil),           // 21: tutti.rows.Preparation
+	(*wire.Part)(nil),             // 22: tutti.wire.Part
+	(*wire.Task)(nil),             // 23: tutti.wire.Task
+	(*wire.Hope)(nil),             // 24: tutti.wire.Hope
+	(*wire.Room)(nil),             // 25: tutti.wire.Room
+	(*wire.Payer)(nil),            // 26: tutti.wire.Payer
+	(*wire.Reserved)(nil),         // 27: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
 	2,  // 1: tutti.rows.ChildState.clocks:type_name -> tutti.rows.ChildClock
 	4,  // 2: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	14, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	15, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
 	11, // 4: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	15, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	16, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	14, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	17, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	18, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	16, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	17, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	15, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	18, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	19, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	19, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	20, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
-	21, // 13: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 14: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	21, // 15: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	22, // 16: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	12, // 17: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	12, // 18: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 19: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	12, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	23, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	14, // 22: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
-	24, // 23: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	25, // 24: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
-	26, // 25: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	13, // 26: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	21, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	12, // 13: tutti.rows.ChildJob.requeue:type_name -> tutti.rows.ChildJob.Requeue
+	22, // 14: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 15: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	22, // 16: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	23, // 17: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	13, // 18: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	13, // 19: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 20: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	13, // 21: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	24, // 22: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	15, // 23: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
+	25, // 24: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	26, // 25: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
+	27, // 26: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	14, // 27: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	18, // 28: tutti.rows.ChildJob.Requeue.history:type_name -> tutti.v1.Event
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1708,7 +1795,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

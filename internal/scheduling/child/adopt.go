@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -72,11 +73,10 @@ func (c *Child) noteFind(id uint64) {
 // supersede ends the run that the backup has. No node was lost, so its history says only what is known.
 func (c *Child) supersede(row *rows.ChildJob, run *fleet.Run, by fleet.RunID) {
 	history := slices.Clone(row.History)
-	c.fleet.Supersede(run, by)
-	if j := c.jobs.get(row.Id); j != nil && row.Until == 0 {
-		if row.History = history; by != run.ID {
-			c.note(j, "requeued: after the backup that was restored")
-		}
+	c.fleet.Supersede(run)
+	if j := c.jobs.get(row.Id); j != nil && row.Until == 0 && by != run.ID {
+		row.History = history
+		c.note(j, "requeued: after the backup that was restored")
 		c.saveJob(j)
 	}
 }
@@ -86,8 +86,20 @@ func (c *Child) forgetStart(j *job) {
 	row, run := j.row, c.runOf(j)
 	if run != nil && run.Starting() != 0 {
 		row.Unseen = run.Starting()
-		c.supersede(row, run, run.ID)
+		c.fleet.Supersede(run)
 	}
+}
+
+// undoRequeue comes before an attempt is adopted, since its run is told of and charged from the attempt's start.
+// It returns the node-seconds that it has taken back.
+func undoRequeue(row *rows.ChildJob, attempt uint32) float64 {
+	was := row.Requeue
+	if was == nil || was.Attempt != attempt {
+		return 0
+	}
+	since := slices.DeleteFunc(slices.Clone(row.History), func(event *tuttiv1.Event) bool { return event.At <= core.Time(was.At).Seconds() })
+	row.History, row.NodeSeconds = slices.Concat(was.History, since), max(0, row.NodeSeconds-was.NodeSeconds)
+	return was.NodeSeconds
 }
 
 // settleFind adopts a job's find, kills it, or leaves it for another look.
@@ -144,10 +156,14 @@ func (c *Child) adoptFind(j *job, find *fleet.Find) {
 	row.Ticket, row.Until, row.Restored, row.Unseen = ticket, int64(start), true, find.Rank+1
 	row.Attempt, row.FalseStarts = find.ID.Attempt, min(find.FalseStarts, find.ID.Attempt-1)
 	row.Fence, row.Unheard = 0, "" // It would not have been started before that had passed.
+	refund := undoRequeue(row, find.ID.Attempt)
 	c.note(j, "found on its nodes after a restore")
 	j = c.redescribe(j)
 	task, _ := c.taskOf(j)
-	c.fleet.Adopt(find, task, j.Asked(), func(run *fleet.Run) { c.markRunning(j, run, start) })
+	c.fleet.Adopt(find, task, j.Asked(), func(run *fleet.Run) {
+		c.occupancy.correct(j.Owner, -refund*c.occupancy.rateOf(run))
+		c.markRunning(j, run, start)
+	})
 	c.planner.Replan()
 }
 

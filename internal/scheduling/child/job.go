@@ -1,6 +1,7 @@
 package child
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -113,7 +114,7 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 		j.Dequeue()
 	}
 	c.unprepare(j)
-	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j)
+	j.row.State, j.row.Until, j.row.Requeue = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j), nil
 	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Portion: run.Status.GetPortion(), Started: int64(now)}, 0, ""
 	c.saveJob(j)
 	c.followJob(j, run)
@@ -193,6 +194,7 @@ func (c *Child) note(j *job, text string) {
 func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.lobby.Forfeit(j.ID, j.spec, status)
 	row := j.row
+	before := slices.Clone(row.History)
 	if status.Started != 0 {
 		row.History = withAttempt(row.History, status)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
@@ -203,7 +205,9 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		c.note(j, "requeued: "+lossOf(status))
 	}
 	jobspec.DateRequeue(row.History, status)
-	if !row.Restored {
+	if row.Restored {
+		row.Requeue = &rows.ChildJob_Requeue{Attempt: row.Attempt, At: int64(c.env.Now()), NodeSeconds: jobspec.Used(j.Asked(), status), History: before}
+	} else {
 		j.noteLate(j.ending(status))
 	}
 	if !j.mayHaveRun(status) {

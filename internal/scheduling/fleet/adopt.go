@@ -11,17 +11,15 @@ import (
 )
 
 // Supersede ends a run of which a later start has been found. No scheduler orders one while a share of the last may be running.
-// It also ends one that is Starting, by its own id.
-func (f *Fleet) Supersede(r *Run, by RunID) {
+// It also ends one that is Starting.
+func (f *Fleet) Supersede(r *Run) {
 	for _, s := range slices.Clone(r.shares) {
 		if s.row.Kept {
 			continue
 		}
 		f.dropInquiry(s)
 		f.retire(s)
-		if by != r.ID { // Otherwise the run that is adopted is charged from the attempt's start.
-			f.charge(s, s.lastedInTouch())
-		}
+		f.charge(s, s.lastedInTouch())
 	}
 	for _, s := range slices.Clone(r.lost) {
 		f.dropLost(s)

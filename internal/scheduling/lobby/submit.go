@@ -53,6 +53,11 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.ServeAgain(call) })
 		return 0, nil
 	}
+	if l.MayUseKey != nil && submission.MayBeARepeat() {
+		if err := l.MayUseKey(spec); err != nil {
+			return 0, err
+		}
+	}
 	if err := l.refusal(spec); err != nil {
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			err = l.turnAway(submission, err) // Any other asks for a plain repeat.
@@ -101,9 +106,6 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 		err = jobspec.NoTimeToStageIn(spec, l.env.Now())
 	} else if err == nil {
 		err = jobspec.NoSlack(spec)
-	}
-	if err == nil && l.MayUseKey != nil {
-		err = l.MayUseKey(spec)
 	}
 	if err == nil && jobspec.Crosses(spec.Pieces) {
 		err = l.MayCross(spec)
