@@ -38,3 +38,30 @@ func TestAPieceThatFailsAfterItsTunnelWasCutIsHeld(t *testing.T) {
 		home.awaitHold(ids[i], tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
 	}
 }
+
+func TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	spec := home.across(coast, "echo :$TUTTI_PORT_P0 > own; until [ -e missed ]; do sleep 0.1; done; exit 1", "echo $TUTTI_HOST_P0:$TUTTI_PORT_P0 > far; exec sleep 600")
+	spec.Limit = 600
+	for i, piece := range spec.Pieces {
+		piece.Name, piece.Nodes = fmt.Sprint("p", i), 1
+	}
+	id := home.submit(spec).Id
+	listener := must(net.Listen("tcp", home.read("own")))(t)
+	defer listener.Close()
+	for range 2 {
+		conn := must(net.Dial("tcp", coast.read("far")))(t)
+		must(listener.Accept())(t).Close()
+		conn.Close()
+	}
+	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	time.Sleep(2 * time.Second) // Their leases grow.
+	road.Cut.Store(true)
+	time.Sleep(9 * time.Second)
+	road.Cut.Store(false)
+	home.touch("missed")
+	home.awaitHold(id, tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+}

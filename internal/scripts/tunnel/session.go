@@ -30,6 +30,8 @@ type session struct {
 	line *line
 	// farScript ends with the script at the other end.
 	farScript context.Context
+	// streams counts all that it has ever had.
+	streams atomic.Int64
 }
 
 // newSession calls cut when the session ends.
@@ -48,6 +50,7 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	s.line.newest.Store(unread)
 	defer unread.settle()
 	s.Session, _ = begin(s.line, config, func() (yamux.MemoryManager, error) { // The configuration is sound.
+		s.streams.Add(1)
 		g := &growth{budget: e.memory}
 		if g.waiting, g.settle = context.WithCancel(open); !calling {
 			s.line.newest.Store(g)

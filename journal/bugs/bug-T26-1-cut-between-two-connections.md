@@ -1,0 +1,13 @@
+# T26-1: a cut between two connections of a tunnel failed a workflow for good
+
+**Found by.** A model tester. It came with 2c09d699, the mend of T22-6.
+
+**How it showed.** A piece took one short connection a second. Its `accept` timed out in a cut of the link, and the workflow was failed, not held.
+
+**Cause.** A cut counted only while the tunnel had a connection. The listening end cannot see those that the cut keeps from it.
+
+**Fix.** It also counts once the tunnel has carried two. The price is that such a script's own failure after a cut is held.
+
+**What stays open.** A listener that fails in a cut before its tunnel's second connection, with none open.
+
+**Test.** `TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld`.
