@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
@@ -99,4 +100,22 @@ func TestNoLowerJobTakesTheNodesWhileClustersDisagreeUnderACap(t *testing.T) {
 	s.send(2, ranked(5, job("younger", "bo", 100, on("a", 2), on("b", 2))))
 	s.send(101, job("lower", "nick", hour, on("a", 2)))
 	s.finish(3*hour).wantStart("older", 100, 115)
+}
+
+func TestMoreTimeUnderACapGoesByWhatAHoldMayNeed(t *testing.T) {
+	for nodes, granted := range map[int32]bool{1: true, 2: false} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			s := cappedStage(t)
+			later := job("later", "bea", 60, on("a", nodes), on("b", 1))
+			later.Begin = new(150.0)
+			s.send(0, job("busy", "zed", 280, on("b", 8)))
+			s.send(0, job("run", "bea", 100, on("a", 1)))
+			s.send(0, job("other", "bea", 100, on("a", 1)))
+			s.send(1, later)
+			s.wantAt(10, "later", tuttiv1.State_STATE_PROMISED)
+			if err := s.setLimit(s.Number("run"), map[bool]float64{true: hour, false: 250}[granted]); granted != (err == nil) {
+				t.Errorf("the answer was %v", err)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -29,4 +30,16 @@ func TestAPreemptibleJobIsPlannedOnLentNodes(t *testing.T) {
 	s.RunUntil(10)
 	line := filler("borrower", "b", 6)
 	s.wantPlannedBy("b", line, 11)
+}
+
+func TestAJobBehindAFencedOneIsNotToldThatItStartsNow(t *testing.T) {
+	s := machines(t)
+	s.send(0, ranked(5, job("j", "ann", hour, on("a", 3))))
+	s.send(1, job("low", "cy", 5*minute, on("a", 2)))
+	s.silence(trace.Die, expandList(t, s.wantAt(140, "j", running).Nodes[0])[1], 0)
+	low, soon := s.wantAt(300, "low", pending), s.Zero().Seconds()+400
+	if low.Start < soon {
+		t.Errorf("it is reserved for %v", low)
+	}
+	knownbug.Expect(t, "T26-6", errorIf(low.Forecast.GetLikely() < soon, "its likely start is now"))
 }

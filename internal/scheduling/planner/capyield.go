@@ -51,15 +51,17 @@ func (p *Planner) yieldCap(q *quota) {
 	}
 }
 
-// CapNeededAt returns when a hold counts on some of an owner's runs having left their caps, if that is not before a time, or else plan.Never.
-func (p *Planner) CapNeededAt(owner *Member, from int64) int64 {
-	at := int64(plan.Never)
+// CapNeededAt returns when a hold may need the nodes that a run, which ends at some time, has under its caps, or else plan.Never.
+// A hold may yet move up to its begin time.
+func (p *Planner) CapNeededAt(owner *Member, nodes int32, end int64) int64 {
+	needed := int64(plan.Never)
 	for _, q := range p.quotas.of(owner) {
+		room := p.roomUnder(q)
 		for _, s := range q.held {
-			if h := s.part.hold; q.busy > q.Nodes && len(h.spans) > 0 && from < h.spans[0].Until {
-				at = min(at, max(from, h.spans[0].From))
+			if at := max(end, s.NotBefore); room.left+room.freedBy(at) < int(nodes) {
+				needed = min(needed, at)
 			}
 		}
 	}
-	return at
+	return needed
 }

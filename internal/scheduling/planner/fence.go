@@ -10,11 +10,18 @@ const briefLoan = 75 * time.Second
 
 // roomBeforeFence comes before an entry is reserved.
 func (p *pass) roomBeforeFence(e *Entry) Span {
-	from := p.now + int64(briefLoan)
-	if !e.Fenced || e.NotBefore <= from || !enough(e.Needs, p.planner.expected) {
+	if e.Fenced && !enough(e.Needs, p.planner.expected) {
 		return Span{}
 	}
-	return Span{e.ID, from, e.NotBefore, asManyAs(p.lots.Needs(e.Needs), p.line.Free(from, e.NotBefore, nil), p.capacity)}
+	return p.fencedRoom(e)
+}
+
+func (s *sweep) fencedRoom(e *Entry) Span {
+	from := s.now + int64(briefLoan)
+	if !e.Fenced || e.NotBefore <= from {
+		return Span{}
+	}
+	return Span{e.ID, from, e.NotBefore, asManyAs(s.lots.Needs(e.Needs), s.line.Free(from, e.NotBefore, nil), s.capacity)}
 }
 
 // keepUntilFence keeps what is free of that.

@@ -62,6 +62,9 @@ func (s *Snapshot) Plan(looks int) iter.Seq2[*Entry, Slot] {
 }
 
 func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
+	if early := s.fencedRoom(e); !early.empty() && s.item.Kind != kindCapped && !s.item.Deferred {
+		defer func() { swap(&s.line.Timeline, nil, clipToFree(&s.line.Timeline, early)) }()
+	}
 	switch w := s.waiter(); {
 	case e.part == nil:
 		reserved = s.reserveFrom(w)
