@@ -56,7 +56,7 @@ var bugs = []bug{
 	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "return l.state.RestoredAlone,", "return false,"},
 	{"restores: a forgotten piece runs on alone", "scheduling/child/restore.go", "c.fleet.KillUnwanted(agent, c.unwanted)", ""},
 	{"reserved: any job borrows", "scheduling/child/job.go", "j.Borrows = lobby.Preemptible(spec, row.Ticket) && ", "j.Borrows = "},
-	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "swap(line, begunBy(end, slices.Concat(s.idle, s.cover)), nil)", "s.release(line)"},
+	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "for _, s := range list[index].slots {", "line = p.blankLine()\nfor _, s := range list[index].slots {\ns.release(line)"},
 	{"reserved: a job fails before its deadline is lost", "scheduling/lobby/deadline.go", "jobspec.LastStart(spec)+1,", "jobspec.LastStart(spec).Add(-20*time.Second),"},
 	{"capped: runs do not count", "scheduling/planner/admission.go", "q.Nodes-q.busy,", "q.Nodes,"},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},

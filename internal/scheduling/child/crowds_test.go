@@ -1,14 +1,12 @@
 package child
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 )
@@ -27,17 +25,22 @@ memory = "8G"
 type census struct {
 	planner.Keeper
 	planner.Evictor
-	lists int
+	lists, described int
 }
 
-func (c *census) Tenancies(name string) []planner.Span {
+func (c *census) Preparing() map[string][]planner.Span {
 	c.lists++
-	return c.Keeper.Tenancies(name)
+	return c.Keeper.Preparing()
 }
 
-func (c *census) Victims(now int64) []planner.Victim {
+func (c *census) Staging() []uint64 {
 	c.lists++
-	return c.Evictor.Victims(now)
+	return c.Evictor.Staging()
+}
+
+func (c *census) VictimsOf(job uint64, now int64) []planner.Victim {
+	c.described++
+	return c.Evictor.VictimsOf(job, now)
 }
 
 func (r *rig) takeCensus() *census {
@@ -156,26 +159,26 @@ func TestALongBatchRefusesHoldsThatTheNextTakes(t *testing.T) {
 	}
 }
 
-func TestABatchDoesNotCountAgainTheTenantsAndVictimsThatHaveNotChanged(t *testing.T) {
-	const batches = 20
-	for name, change := range map[string]func(int, *wire.Part){
-		"tenants": func(_ int, part *wire.Part) { part.Reservation = "v" },
-		"victims": func(_ int, part *wire.Part) { part.Evicts = true },
-	} {
+func TestABatchDoesNotDescribeAgainTheVictimsThatHaveNotChanged(t *testing.T) {
+	const victims, batches = 500, 20
+	for name, reservation := range map[string]string{"tenants": "v", "urgent parts": ""} {
 		t.Run(name, func(t *testing.T) {
 			r := rigOf(t, crowdedSite)
-			if name == "tenants" {
+			for range victims {
+				job := spec("cy", 4, 3600, 3600)
+				job.Preemptible = true
+				r.submit(job)
+			}
+			if r.until(10); reservation != "" {
 				r.reserveNodes(batches)
 			}
-			counted := r.takeCensus()
-			for _, part := range r.crowd(batches, change) {
-				r.holdTogether([]*wire.Part{part}, at(1000), 0)
+			counted, placed := r.takeCensus(), 0
+			for _, part := range r.crowd(batches, func(_ int, part *wire.Part) { part.Reservation, part.Evicts = reservation, true }) {
+				placed += r.holdTogether([]*wire.Part{part}, at(1000), 0)
 			}
-			var err error
-			if counted.lists >= batches {
-				err = fmt.Errorf("all were listed %d times", counted.lists)
+			if placed != batches || counted.described > victims {
+				t.Errorf("%d holds were placed, and victims were described %d times", placed, counted.described)
 			}
-			knownbug.Expect(t, "an array among tens of thousands of tenants or victims", err)
 		})
 	}
 }

@@ -16,28 +16,46 @@ import (
 // evictor is the child as a planner.Evictor.
 type evictor struct{ *Child }
 
-func (c evictor) Victims(now int64) (victims []planner.Victim) {
-	tail := c.planner.LongestTail()
-	for _, job := range slices.Sorted(maps.Keys(c.occupancy.preemptible)) {
-		var v planner.Victim
-		for _, o := range c.occupancy.preemptible[job] {
-			gone := core.Time(now).Add(o.run.Grace() + tail)
-			if gone < o.until && planner.Total(o.take) > 0 && o.run.MayPreempt(core.Time(now)) {
-				v.Spans = append(v.Spans, planner.Span{Job: job, From: int64(gone), Until: int64(o.until), Take: slices.Clone(o.take)})
-				v.Loss = float64(o.run.AllNodes()) * o.forfeit(core.Time(now))
-			}
-		}
-		if v.Spans != nil {
-			victims = append(victims, v)
+func (c evictor) Preemptible() []uint64 { return slices.Sorted(maps.Keys(c.occupancy.preemptible)) }
+
+func (c evictor) Staging() (jobs []uint64) {
+	for _, p := range c.preparer.open { //nolint:gocritic // into a set
+		if p.isVictim() {
+			jobs = append(jobs, p.run.Job)
 		}
 	}
-	for _, p := range c.preparer.inOrder() {
-		if gone := core.Time(now).Add(core.KillGrace + tail); p.isVictim() && gone < p.until {
-			span := planner.Span{Job: p.run.Job, From: int64(gone), Until: int64(p.until), Take: slices.Clone(p.census.Own)}
-			victims = append(victims, planner.Victim{Spans: []planner.Span{span}, Loss: float64(p.want) * p.staged(core.Time(now)).Seconds()})
+	return jobs
+}
+
+func (c evictor) VictimsOf(job uint64, now int64) (victims []planner.Victim) {
+	tail := c.planner.LongestTail()
+	v := planner.Victim{GoodUntil: int64(core.Never)}
+	for _, o := range c.occupancy.preemptible[job] {
+		takes := o.run.Grace() + tail
+		if last := int64(min(o.until.Add(-takes)-1, o.run.PreemptibleUntil())); now <= last && planner.Total(o.take) > 0 {
+			v.Spans = append(v.Spans, planner.Span{Job: job, From: now + int64(takes), Until: int64(o.until), Take: slices.Clone(o.take)})
+			v.Work, v.GoodUntil = o.work(o.run.AllNodes()), min(v.GoodUntil, last)
 		}
+	}
+	if v.Spans != nil {
+		v.Loss = v.Work.LostAt(now)
+		victims = append(victims, v)
+	}
+	if p, gone := c.stagingVictim(job), core.Time(now).Add(core.KillGrace+tail); p != nil && gone < p.until {
+		span := planner.Span{Job: job, From: int64(gone), Until: int64(p.until), Take: slices.Clone(p.census.Own)}
+		victims = append(victims, planner.Victim{Spans: []planner.Span{span}, Loss: float64(p.want) * p.staged(core.Time(now)).Seconds()})
 	}
 	return victims
+}
+
+// stagingVictim returns a job's preparation if that is a victim, or else nil.
+func (c evictor) stagingVictim(id uint64) *preparation {
+	if j := c.jobs.get(id); j != nil && j.row.Preparation != nil {
+		if p := c.preparer.open[j.row.Preparation.Berth]; p != nil && p.isVictim() {
+			return p
+		}
+	}
+	return nil
 }
 
 // isVictim marks the stage-in of an ordinary job that is preemptible. A workflow's belongs to a promise, which stands.
@@ -50,12 +68,8 @@ func (p *preparation) staged(now core.Time) time.Duration {
 
 // preemptStageIn queues a job again if it is such a victim, and returns how many nodes it had.
 func (c evictor) preemptStageIn(id, urgent uint64, payer *wire.Payer) int32 {
-	j := c.jobs.get(id)
-	if j == nil || j.row.Preparation == nil {
-		return 0
-	}
-	p, now := c.preparer.open[j.row.Preparation.Berth], c.env.Now()
-	if p == nil || !p.isVictim() {
+	j, p, now := c.jobs.get(id), c.stagingVictim(id), c.env.Now()
+	if p == nil {
 		return 0
 	}
 	lost := &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_PREEMPTED, Started: int64(now.Add(-p.staged(now))), Stopped: int64(now)}
@@ -71,8 +85,10 @@ func (c evictor) preemptStageIn(id, urgent uint64, payer *wire.Payer) int32 {
 }
 
 // forfeit returns the seconds for which each of a run's nodes will have worked in vain, if it is told now.
-func (o *occupant) forfeit(now core.Time) float64 {
-	return (max(time.Second, now.Sub(core.Time(o.run.Status.Started))) + o.run.Grace()).Seconds()
+func (o *occupant) forfeit(now core.Time) float64 { return o.work(1).LostAt(int64(now)) }
+
+func (o *occupant) work(nodes int32) planner.Work {
+	return planner.Work{Nodes: nodes, Since: o.run.Status.Started, Grace: o.run.Grace()}
 }
 
 // chargeForEmptying comes before a run is preempted, and reports whether anything is left to stop.
@@ -126,6 +142,7 @@ func (y *occupancy) followPreemptible(o *occupant) {
 	}
 	job, told := o.run.ID.Job, o.run.ToldAt()
 	i := slices.Index(y.preemptible[job], o)
+	y.planner.RunChanged(job)
 	if y.planner.VictimsChanged(); i < 0 || told == 0 && o.run.Status.Ended == 0 {
 		return
 	}

@@ -126,7 +126,7 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 		})
 	}
 	if run.Status.GetEnded() == 0 {
-		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes}
+		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes, reservation: spec.Reservation}
 		o.changed = func() {
 			b.freeTogether(h, o)
 			b.holdChanged(h)

@@ -48,6 +48,8 @@ type occupant struct {
 	// piece is what it asked for, and priority returns its job's.
 	piece    *tuttiv1.Piece
 	priority func() int64
+	// reservation is the one whose tenant it is, if any.
+	reservation string
 	// changed is told of every change to the run. It is nil for the remains of one that has ended.
 	changed func()
 	askers  askers
@@ -205,6 +207,12 @@ func (y *occupancy) count(o *occupant, sign int32) {
 	if o.changed != nil && o.run.Preemptible() {
 		y.planner.NoteGrace(o.run.Grace())
 		y.planner.CountPreemptible(o.take, int64(o.until), sign)
+		y.planner.RunChanged(o.run.ID.Job)
+	}
+	if span := []planner.Span{{Job: o.run.ID.Job, Until: int64(o.until), Take: o.take}}; sign > 0 {
+		y.planner.CountTenant(o.reservation, nil, span)
+	} else {
+		y.planner.CountTenant(o.reservation, span, nil)
 	}
 	if planner.Total(o.take) < o.nodes {
 		y.planner.DrainingChanged()

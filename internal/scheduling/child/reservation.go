@@ -91,26 +91,22 @@ func (k *keeper) Fitted(lacks []*wire.Lacks_Lack) {
 	}
 }
 
-func (k *keeper) Tenancies(name string) (spans []planner.Span) {
-	for _, h := range k.book.holds { //nolint:gocritic // they are only added up
-		if h.Row.Part.Reservation != name {
+func (k *keeper) Preparing() map[string][]planner.Span {
+	spans := map[string][]planner.Span{}
+	for _, p := range k.preparer.inOrder() {
+		h := k.book.find(p.run.Job, p.run.Attempt)
+		if h == nil || h.Row.Part.Reservation == "" || !slices.Contains(h.preparations, p) {
 			continue
 		}
-		for _, p := range h.preparations {
-			spans = append(spans, p.spans...)
-			// It keeps the room of a node that it has lost, until it has another or misses its start.
-			if lost := p.want - p.named(); lost > 0 && k.preparer.open[p.id] == p {
-				take := make([]int32, k.count())
-				if lots := k.planner.LotsFor(plan.Need{Classes: k.cluster.Matching(p.piece)}); len(lots) > 0 {
-					take[lots[0]] = lost
-				}
-				spans = append(spans, planner.Span{Job: p.run.Job, Until: int64(p.until), Take: take})
+		name := h.Row.Part.Reservation
+		spans[name] = append(spans[name], p.spans...)
+		// It keeps the room of a node that it has lost, until it has another or misses its start.
+		if lost := p.want - p.named(); lost > 0 {
+			take := make([]int32, k.count())
+			if lots := k.planner.LotsFor(plan.Need{Classes: k.cluster.Matching(p.piece)}); len(lots) > 0 {
+				take[lots[0]] = lost
 			}
-		}
-		for _, run := range h.runs {
-			if o := k.occupancy.runs[run.ID]; o != nil && run.Status.GetEnded() == 0 {
-				spans = append(spans, planner.Span{Job: run.ID.Job, Until: int64(o.until), Take: slices.Clone(o.take)})
-			}
+			spans[name] = append(spans[name], planner.Span{Job: p.run.Job, Until: int64(p.until), Take: take})
 		}
 	}
 	return spans

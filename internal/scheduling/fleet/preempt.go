@@ -33,13 +33,17 @@ func (r *Run) ToldAt() core.Time {
 	return core.Time(r.row.Stop.At)
 }
 
-// MayPreempt reports whether a preemptible run would hear an order now, and have all of its grace. The lease of a
-// workflow that is stopping grows no more, and its partners' may be a step behind.
-func (r *Run) MayPreempt(now core.Time) bool {
-	status := r.Status
-	needed := min(now.Sub(core.Time(r.row.Start))+core.LeaseStep, time.Duration(r.row.Task.Limit)) + r.Grace()
-	leased := time.Duration(status.Lease) > core.LeaseStep && time.Duration(status.Lease) >= needed
-	return status.Started != 0 && !r.decided() && status.Silence.GetNodes() == "" && (leased || !r.leased())
+// PreemptibleUntil returns until when a preemptible run, as it now is, would hear an order and have all of its grace. That is
+// zero if it would not. The lease of a workflow that is stopping grows no more, and its partners' may be a step behind.
+func (r *Run) PreemptibleUntil() core.Time {
+	switch lease := time.Duration(r.Status.Lease); {
+	case r.Status.Started == 0 || r.decided() || r.Status.Silence.GetNodes() != "" || r.leased() && lease <= core.LeaseStep:
+		return 0
+	case !r.leased() || lease >= time.Duration(r.row.Task.Limit)+r.Grace():
+		return core.Never
+	default:
+		return core.Time(r.row.Start).Add(lease - core.LeaseStep - r.Grace())
+	}
 }
 
 // Preempt stops a run with all of its grace, and says why.

@@ -74,7 +74,7 @@ func (p *Pass) sumOf(other *Timeline, class int32) *column {
 	s.of[class] = now
 	behind := now.own.edits - was.own.edits + now.added.edits - was.added.edits
 	if was.other != other || was.own.era != now.own.era || was.added.era != now.added.era || behind*stepsPerAdd > sum.steps() {
-		sum.setToSum(p.columns[class], other.columns[class], p.start)
+		sum.setToSum(p.columns[class], other.columns[class], p.start, plus)
 		p.Looks += sum.steps() / cellsPerLook
 		return sum
 	}
@@ -97,12 +97,12 @@ func (c *column) steps() (n int) {
 }
 
 // setToSum makes c the sum of two columns from a time on. It leaves room in each block.
-func (c *column) setToSum(a, b *column, from int64) {
+func (c *column) setToSum(a, b *column, from int64, add func(a, b int32) int32) {
 	c.dropBlocks(0, len(c.blocks))
 	var blk *block
 	i, k := a.locate(from), b.locate(from)
 	for from != Never {
-		if count := a.count(i) + b.count(k); blk == nil || count != blk.free[blk.steps-1] {
+		if count := add(a.count(i), b.count(k)); blk == nil || count != blk.free[blk.steps-1] {
 			if blk == nil || blk.steps == blockSteps*3/4 {
 				blk = c.newBlock()
 				blk.steps, c.blocks, c.starts, c.bounds = 0, append(c.blocks, blk), append(c.starts, from), append(c.bounds, bound{})

@@ -17,7 +17,7 @@ func (p *Pass) With(o *Overlay, other *Timeline, look func()) {
 		sum.forget()
 	} else {
 		sum.Borrow(&p.Timeline, p.start)
-		p.Looks += sum.addToBorrowed(other) / cellsPerLook
+		p.Looks += sum.addToBorrowed(other, plus) / cellsPerLook
 	}
 	before := sum.version()
 	p.trade(sum)
@@ -29,17 +29,22 @@ func (p *Pass) With(o *Overlay, other *Timeline, look func()) {
 }
 
 // Plus returns a new timeline, with another's counts added.
-func (t *Timeline) Plus(other *Timeline) *Timeline {
+func (t *Timeline) Plus(other *Timeline) *Timeline { return t.Combine(other, plus) }
+
+func plus(a, b int32) int32 { return a + b }
+
+// Combine is Plus, with another way to add.
+func (t *Timeline) Combine(other *Timeline, add func(own, other int32) int32) *Timeline {
 	sum := &Timeline{}
 	sum.borrow(t)
-	sum.addToBorrowed(other)
+	sum.addToBorrowed(other, add)
 	return sum
 }
 
 // addToBorrowed is for a timeline that has changed nothing since it borrowed.
-func (t *Timeline) addToBorrowed(other *Timeline) (steps int) {
+func (t *Timeline) addToBorrowed(other *Timeline, add func(own, other int32) int32) (steps int) {
 	for class, own := range t.own[:len(t.columns)] {
-		own.setToSum(t.columns[class], other.columns[class], t.start)
+		own.setToSum(t.columns[class], other.columns[class], t.start, add)
 		t.columns[class], steps = own, steps+own.steps()
 	}
 	return steps

@@ -12,8 +12,8 @@ import (
 
 // A memo has what has been counted in this batch, and is still true.
 type memo struct {
-	// victims is nil until they have been listed, and evictable until it has been made of them.
-	victims   []Victim
+	// listed is set once the roll of victims is up to date. evictable is nil until it has been made of them.
+	listed    bool
 	evictable *evictable
 	// laid is set if no tenant or run has changed since the reservations were laid.
 	laid bool

@@ -35,7 +35,7 @@ func (p *Planner) dropBooking(pt *part) {
 // MayProlong is like MayStay, and also leaves room for any booking that has no hold just now. A tenant may have its own reservation's idle room.
 func (p *Planner) MayProlong(job uint64, take []int32, from, latest int64) int64 {
 	p.layReservations()
-	if all, i := p.reservations.list, p.reservations.housing(job); i < len(all) {
+	if all, i := p.reservations.list, p.housing(job); i < len(all) {
 		defer lift(p.base, idleOf(all[i:i+1]))()
 	}
 	defer swap(p.base, p.layBookings(p.base, int64(p.env.Now())), nil)

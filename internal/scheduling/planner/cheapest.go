@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -45,6 +46,36 @@ func (g gap) lacks() int32 {
 	return lacks
 }
 
+// leastToFree is lacks, and the overbooking that must first be made up on some lot.
+func (g gap) leastToFree() int32 {
+	lacks, free, most := g.lacks(), g.free(), int32(math.MinInt32)
+	for _, need := range g.needs {
+		for _, lot := range need.Classes {
+			most = max(most, free[lot])
+		}
+	}
+	if lacks == 0 || most == math.MinInt32 {
+		return lacks
+	}
+	return lacks - min(0, most)
+}
+
+// gainFrom returns, in few spans, what some victims would free up to the gap's end.
+func (g gap) gainFrom(victims []Victim) (spans []Span) {
+	for _, v := range victims {
+		for _, s := range v.Spans {
+			s.Until = min(s.Until, max(g.until, g.from+1))
+			if n := len(spans); n == 0 || spans[n-1].From != s.From || spans[n-1].Until != s.Until {
+				spans = append(spans, Span{0, s.From, s.Until, make([]int32, len(s.Take))})
+			}
+			for lot, n := range s.Take {
+				spans[len(spans)-1].Take[lot] += n
+			}
+		}
+	}
+	return spans
+}
+
 func (g gap) gainsFrom(s Span) bool {
 	return s.From < g.until && g.from < s.Until && slices.ContainsFunc(g.needs, func(need plan.Need) bool {
 		return slices.ContainsFunc(need.Classes, func(lot int32) bool { return s.Take[lot] > 0 })
@@ -76,21 +107,26 @@ func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 		return nil, nil
 	}
 	s := selection{gap: g}
-	lacks := g.lacks()
+	lacks, lifted := g.leastToFree(), 0
 	filled := lacks == 0
 	for ; !filled && len(victims) > 0; victims = victims[1:] {
-		if v := victims[0]; slices.ContainsFunc(v.Spans, g.gainsFrom) {
-			swap(g.line, v.Spans, nil)
-			s.victims, lacks, filled = append(s.victims, v), lacks-v.nodes(), g.lacks() == 0
+		v := victims[0]
+		if !slices.ContainsFunc(v.Spans, g.gainsFrom) {
+			continue
+		}
+		if s.victims, lacks = append(s.victims, v), lacks-v.nodes(); lacks <= 0 {
+			swap(g.line, g.gainFrom(s.victims[lifted:]), nil)
+			lifted, filled = len(s.victims), g.lacks() == 0
 		}
 	}
-	swap(g.line, nil, toldIn(0, s.victims))
+	take = g.take()
+	swap(g.line, nil, g.gainFrom(s.victims[:lifted]))
 	if !filled {
 		return nil, nil
+	} else if lacks == 0 {
+		return s.victims, take // The cheapest nodes were just enough.
 	}
-	if s.best, take = g.spareSome(s.victims); lacks >= 0 {
-		return s.best, take // The cheapest nodes were just enough.
-	}
+	s.best, _ = g.spareSome(s.victims)
 	for _, v := range s.best {
 		s.least += v.Loss
 	}

@@ -117,7 +117,7 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	take := p.takeWithoutVictims(h, own)
 	if !slices.Equal(take, held.Take) {
 		defer p.AsTenant(h.part.ID)()
-		defer lift(p.base, overbooked(p.reservations.list[:p.reservations.housing(h.part.ID)], held.Take))()
+		defer lift(p.base, overbooked(p.reservations.list[:p.housing(h.part.ID)], held.Take))()
 		take = p.takeWithoutVictims(h, own)
 	}
 	if take != nil {
@@ -128,29 +128,17 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	}
 	victims := p.listVictims(now)
 	own.line = p.clearingLine(h, now)
-	chosen, take := p.chooseVictims(h, own, victims)
+	chosen, take := p.chooseVictims(h, own, victims, now)
 	if take != nil && claim.ClearBy == 0 {
 		swap(own.line, nil, p.unclearedSpans(h))
 		own.needs = exactly(take)
-		wait = p.patience(own, chosen, victims, now)
+		wait = p.patience(own, chosen, now)
 	}
 	if news := chosen != nil || !claim.Cleared; take != nil && wait <= 0 && news {
 		p.clearing.evictor.Clear(h, take, chosen)
-		p.memo = memo{victims: allBut(victims, chosen)}
+		p.strike(chosen)
 	}
 	return wait
-}
-
-// allBut takes some out of a list that is by price, in its own memory.
-func allBut(victims, gone []Victim) []Victim {
-	slices.SortFunc(gone, byPrice)
-	return slices.DeleteFunc(victims, func(v Victim) bool {
-		found := len(gone) > 0 && gone[0].Job() == v.Job()
-		if found {
-			gone = gone[1:]
-		}
-		return found
-	})
 }
 
 // takeWithoutVictims returns the nodes that a hold has as things are, or nil. Those that come a moment late are still in time.
@@ -187,14 +175,14 @@ func (p *Planner) clearingLine(h *Hold, now int64) *plan.Timeline {
 
 // chooseVictims returns the cheapest of those that give a hold its nodes soonest, and those nodes. They may come too
 // late for its start, and are then there for its next try.
-func (p *Planner) chooseVictims(h *Hold, own gap, victims []Victim) (chosen []Victim, take []int32) {
+func (p *Planner) chooseVictims(h *Hold, own gap, victims []Victim, now int64) (chosen []Victim, take []int32) {
 	if chosen, take = own.cheapest(victims); take == nil {
 		last := max(own.from, h.Committed().From) + int64(core.ArmAhead)
 		for _, v := range victims {
 			last = max(last, v.goneAt())
 		}
 		own.needs = p.anyNodes(h, nil)
-		if own.from = own.soonest(p.stacked(toldIn(0, victims), nil), last); own.from == plan.Never {
+		if own.from = own.soonest(p.freedIn(0, now), last); own.from == plan.Never {
 			return nil, nil
 		}
 		chosen, take = own.cheapest(victims)
@@ -223,12 +211,13 @@ func (g gap) withSpares(chosen []Victim, take []int32, victims []Victim) []Victi
 
 // patience returns how long the chosen may run on before the next look, or zero if they must be told now. The gap's
 // line has every hold, since others that have yet to be cleared may count on the same victims.
-func (l *layers) patience(g gap, chosen, victims []Victim, now int64) time.Duration {
+func (p *Planner) patience(g gap, chosen []Victim, now int64) time.Duration {
+	gone := now
 	for _, v := range chosen {
-		now = max(now, v.goneAt())
+		gone = max(gone, v.goneAt())
 	}
-	for wait := time.Duration(g.from-now) - tellingTime; wait >= clearingPause; wait /= 2 {
-		if g.soonest(l.stacked(toldIn(wait+tellingTime, victims), nil), g.from) != plan.Never {
+	for wait := time.Duration(g.from-gone) - tellingTime; wait >= clearingPause; wait /= 2 {
+		if g.soonest(p.freedIn(wait+tellingTime, now), g.from) != plan.Never {
 			return wait
 		}
 	}

@@ -22,7 +22,7 @@ func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []pl
 			return steps
 		}
 	}
-	changes, lifted := []int64{first}, slices.Concat(p.lifted.spans, p.lifted.victims.spans)
+	changes, lifted := []int64{first}, slices.Concat(p.lifted.spans, p.spansOfVictims(p.lifted.victims))
 	for _, s := range lifted {
 		changes = append(changes, s.From-pt.Length+1, s.Until)
 	}

@@ -29,12 +29,19 @@ type layers struct {
 	standIns map[uint64][]Span
 	// yielding has only the preemptible runs, as free nodes.
 	yielding *plan.Timeline
+	// tenancies is by reservation, and has no empty one.
+	tenancies map[string]*tenancy
+	// preparing is what they have for preparations.
+	preparing map[string][]Span
+	// relet is set if any has changed since the reservations were laid.
+	relet bool
 
+	roll roll
 	memo memo
 }
 
 func newLayers(count int, lots plan.Lots, closed []Span) layers {
-	l := layers{capacity: make([]int32, count), lots: lots, closed: closed, standIns: map[uint64][]Span{}}
+	l := layers{capacity: make([]int32, count), lots: lots, closed: closed, standIns: map[uint64][]Span{}, tenancies: map[string]*tenancy{}}
 	layer := func() *plan.Timeline {
 		t := plan.NewDividedTimeline(l.capacity, lots)
 		swap(t, nil, closed)
@@ -152,8 +159,8 @@ func (p *Planner) IdleForHolds(now int64) (idle int32) {
 func (l *layers) setSpans(h *Hold, spans []Span) {
 	swap(l.base, h.spans, spans)
 	swap(l.padded, h.spans, spans)
+	l.CountTenant(h.Row.Part.Reservation, h.spans, spans)
 	h.spans, l.memo.rooms = spans, nil
-	l.memo.laid = l.memo.laid && h.Row.Part.Reservation == ""
 }
 
 // setSpare replaces what a hold keeps idle.

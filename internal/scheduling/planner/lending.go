@@ -30,44 +30,41 @@ func (p *Planner) layReservations() {
 		return
 	}
 	now := int64(p.env.Now())
-	if all.unfit {
+	if p.countPreparing(); all.unfit {
 		p.fitReservations(now, true)
 	}
-	inUse := len(all.tenants) > 0 || slices.ContainsFunc(all.list, func(r *reservation) bool { return r.taken != nil })
-	if !all.stale && (!inUse || all.laidAt == p.version) {
+	inUse := len(all.tenants) > 0 || len(p.tenancies) > 0
+	if !all.stale && !p.relet && (!inUse || all.laidAt == p.version) {
 		return
 	}
-	p.memo = memo{victims: p.memo.victims, laid: true}
-	uncounted := p.yielding.Clone()
+	p.memo = memo{listed: p.memo.listed, laid: true}
 	for _, r := range all.list {
-		r.accrue(now)
-		rest := p.blankLine()
-		if all.tenants[r.Spec.Name] != nil || r.taken != nil {
-			swap(rest, nil, p.takenFrom(r))
+		for i := range r.slots {
+			r.slots[i].From = max(r.slots[i].From, now)
 		}
+	}
+	if all.stale || p.relet {
+		p.divideSlots(now)
+	}
+	all.stale, p.relet, all.laidAt = false, false, p.version
+}
+
+func (p *Planner) divideSlots(now int64) {
+	uncounted := p.yielding.Clone()
+	for _, r := range p.reservations.list {
+		r.accrue(now)
+		rest := p.takenFrom(r)
 		for i := range r.slots {
 			s := &r.slots[i]
-			s.From = max(s.From, now)
 			s.release(rest)
 			p.setIdle(s, s.divide(rest, uncounted))
 		}
+		r.idle = nil
 	}
-	all.stale, all.laidAt = false, p.version
 }
 
 func (l *layers) blankLine() *plan.Timeline {
 	return plan.NewDividedTimeline(make([]int32, len(l.capacity)), l.lots)
-}
-
-// takenFrom finds what a reservation's tenants have.
-func (p *Planner) takenFrom(r *reservation) []Span {
-	r.taken = p.reservations.keeper.Tenancies(r.Spec.Name)
-	for _, pt := range p.clearing.parts {
-		if pt.spec.Reservation == r.Spec.Name {
-			r.taken = append(r.taken, pt.hold.spans...)
-		}
-	}
-	return r.taken
 }
 
 // divide parts what the tenants have left of a slot into its cover, which it takes from a line of preemptible nodes, and the idle room.
@@ -114,11 +111,41 @@ func (p *Planner) setIdle(s *slot, idle []Span) {
 	if sameFrom(s.From, s.idle, idle) {
 		return
 	}
+	more := difference(idle, s.idle, len(p.capacity))
 	for _, layer := range p.everyLayer() {
-		swap(layer, s.idle, idle)
+		swap(layer, nil, more)
 	}
 	s.idle = idle
 	p.Replan()
+}
+
+// difference returns in few spans what one list has more or less than another. Each is in order of time, with no overlap.
+func difference(a, b []Span, lots int) (more []Span) {
+	lists, take := [...][]Span{a, b}, make([]int32, lots)
+	for from, until := int64(0), int64(plan.Never); len(lists[0])+len(lists[1]) > 0; from, until = until, plan.Never {
+		clear(take)
+		for i := range lists {
+			for len(lists[i]) > 0 && lists[i][0].Until <= from {
+				lists[i] = lists[i][1:]
+			}
+			switch spans := lists[i]; {
+			case len(spans) == 0:
+			case from < spans[0].From:
+				until = min(until, spans[0].From)
+			default:
+				until = min(until, spans[0].Until)
+				for lot, n := range spans[0].Take {
+					take[lot] += int32(1-2*i) * n
+				}
+			}
+		}
+		if n := len(more); n > 0 && slices.Equal(more[n-1].Take, take) {
+			more[n-1].Until = until
+		} else {
+			more = append(more, Span{0, from, until, slices.Clone(take)})
+		}
+	}
+	return more
 }
 
 // idleOf returns the idle room of some reservations.
@@ -205,21 +232,13 @@ func (p *Planner) FitsNow(e *Entry, now int64) bool {
 	return p.base.Fits(e.Needs, now, e.Length)
 }
 
-// uncovered returns as much of some victims' spans as none of some reservations counts on.
-func (l *layers) uncovered(victims []Span, list []*reservation, now int64) []Span {
-	var cover []Span
+// uncovered returns as much of a line of victims' nodes as none of some reservations counts on.
+func (l *layers) uncovered(victims *plan.Timeline, list []*reservation) *plan.Timeline {
 	for _, r := range list {
-		for _, s := range r.slots {
-			cover = append(cover, s.cover...)
+		if slices.ContainsFunc(r.slots, func(s slot) bool { return s.cover != nil }) {
+			_, cover := l.linesOf(r)
+			victims = victims.Combine(cover, func(freed, covered int32) int32 { return max(0, freed-covered) })
 		}
 	}
-	return l.less(victims, cover, now)
-}
-
-// less returns what some spans have beyond others, from now on.
-func (l *layers) less(spans, others []Span, now int64) []Span {
-	if others == nil {
-		return spans
-	}
-	return clipToFree(l.stacked(spans, others), l.everything(now))
+	return victims
 }

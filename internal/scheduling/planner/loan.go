@@ -195,7 +195,7 @@ func (s *sweep) borrow(e *Entry, clout, first, last int64, reserved Span) []Span
 // borrowOverVictims is borrow for a waiting part that evicts, and lacks room at its joint start. For any other it returns nothing.
 func (s *sweep) borrowOverVictims(w waiter, last int64, reserved Span) (more []Span) {
 	if first := max(s.now, w.from, w.NotBefore); s.mayEvict(w) && s.loans.serve(w.family) && !s.line.Fits(w.Needs, first, w.Length) {
-		s.without(s.evictable.spans, func() { more = s.borrow(w.Entry, noClout, first, last, reserved) })
+		s.without(s.spansOfVictims(s.evictable), func() { more = s.borrow(w.Entry, noClout, first, last, reserved) })
 	}
 	return more
 }

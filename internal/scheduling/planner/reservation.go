@@ -24,8 +24,8 @@ const fitEvery = time.Minute
 
 // A Keeper is the host of reservations.
 type Keeper interface {
-	// Tenancies returns what a reservation's tenants have outside the placed holds, in any order.
-	Tenancies(name string) []Span
+	// Preparing returns, by reservation and in a fixed order, the nodes that are being made ready for tenants.
+	Preparing() map[string][]Span
 	SaveReservation(*rows.ChildReservation)
 	// Fitted follows each look at what the slots lack.
 	Fitted([]*wire.Lacks_Lack)
@@ -62,8 +62,8 @@ type reservation struct {
 	// Its slots have gaps between them up to solidFrom, which is zero if all have, and then for a while after each of openings.
 	solidFrom int64
 	openings  []int64
-	// taken is what its tenants have.
-	taken []Span
+	// idle and cover are those of all its slots, or nil until they are asked for.
+	idle, cover *plan.Timeline
 	// owed is the idle node-seconds up to owedUntil that have not been charged.
 	owed      float64
 	owedUntil int64
@@ -114,7 +114,7 @@ func (p *Planner) liftReservations() {
 			p.setIdle(&r.slots[i], nil)
 		}
 		swap(p.padded, r.beyond, nil)
-		r.slots, r.beyond, r.owed = nil, nil, 0
+		r.slots, r.beyond, r.idle, r.owed = nil, nil, nil, 0
 	}
 	all.unfit, all.lent, p.memo = true, nil, memo{}
 }
@@ -146,7 +146,7 @@ func (p *Planner) fitReservations(now int64, mayTrade bool) {
 	all, line, next := &p.reservations, p.firmLine(now), int64(plan.Never)
 	var lacks []*wire.Lacks_Lack
 	for _, r := range all.list {
-		swap(line, p.takenFrom(r), nil)
+		line = line.Combine(p.takenFrom(r), func(free, taken int32) int32 { return free - taken })
 		own := p.fit(r, line, now)
 		if lacks = append(lacks, own...); own != nil {
 			next = now
@@ -169,7 +169,7 @@ func (p *Planner) fitReservations(now int64, mayTrade bool) {
 // tenants have none of those that they would give up. It reports whether there were any.
 func (p *Planner) tradeKinds(line *plan.Timeline) (traded bool) {
 	for _, r := range p.reservations.list {
-		tenants := p.stacked(nil, r.taken)
+		tenants := p.takenFrom(r)
 		for i, s := range r.slots {
 			s.release(line)
 			free := line.Free(s.From, s.Until, nil)

@@ -34,8 +34,14 @@ func (all *reservations) enlist(pt *part) {
 func (all *reservations) delist(pt *part) {
 	line := all.tenants[pt.spec.Reservation]
 	i, _ := slices.BinarySearchFunc(line, pt, byAge)
-	if all.tenants[pt.spec.Reservation] = slices.Delete(line, i, i+1); len(line) == 1 {
-		delete(all.tenants, pt.spec.Reservation)
+	switch name := pt.spec.Reservation; {
+	case len(line) == 1:
+		delete(all.tenants, name)
+	case i < len(line)/2:
+		copy(line[1:], line[:i])
+		line[0], all.tenants[name] = nil, line[1:]
+	default:
+		all.tenants[name] = slices.Delete(line, i, i+1)
 	}
 }
 
@@ -58,40 +64,25 @@ func (p *Planner) refileTenant(pt *part) {
 
 // AsTenant frees in base the idle room that a job may have, if it is a tenant that has nodes or a hold, until undo.
 func (p *Planner) AsTenant(job uint64) (undo func()) {
-	return lift(p.base, idleOf(p.reservations.list[p.reservations.housing(job):]))
+	return lift(p.base, idleOf(p.reservations.list[p.housing(job):]))
 }
 
-// housing returns the place of the reservation in which a job has nodes or a hold, or their count.
-func (all *reservations) housing(job uint64) int {
-	for i, r := range all.list {
-		if slices.ContainsFunc(r.taken, func(s Span) bool { return s.Job == job }) {
-			return i
-		}
+// roomIn returns the room that a reservation's tenants have left and could really have, once a tenant's own spans
+// are lifted, and any line of victims' nodes is added.
+func (p *Planner) roomIn(index int, victims *plan.Timeline, own []Span) *plan.Timeline {
+	list := p.reservations.list
+	idle, cover := p.linesOf(list[index])
+	line, whole := idle.Plus(cover), p.base.Plus(idle)
+	swap(whole, slices.Concat(idleOf(list[index+1:]), own), nil)
+	if victims != nil {
+		whole = whole.Plus(victims)
 	}
-	return len(all.list)
-}
-
-// roomIn returns the room that a reservation's tenants have left and could really have, once some runs and a tenant's own spans are lifted.
-// It is true only before some end.
-func (p *Planner) roomIn(index int, victims, own []Span, end int64) *plan.Timeline {
-	list, line := p.reservations.list, p.blankLine()
-	defer lift(p.base, begunBy(end, slices.Concat(idleOf(list[index:]), victims, own)))()
 	for _, s := range list[index].slots {
-		swap(line, begunBy(end, slices.Concat(s.idle, s.cover)), nil)
 		for _, span := range own {
 			line.Release(max(s.From, span.From), min(s.Until, span.Until), span.Take)
 		}
-		for lot := range int32(len(s.Take)) {
-			for from, until := s.From, s.Until; from < min(end, s.Until); from, until = until, s.Until {
-				until = min(until, line.StepEnd(lot, from))
-				if left := line.Lowest(lot, from, until); left > max(0, p.base.Lowest(lot, from, until)) {
-					until = min(until, p.base.StepEnd(lot, from))
-					line.Add(lot, from, until, min(0, p.base.Lowest(lot, from, until)-left))
-				}
-			}
-		}
 	}
-	return line
+	return line.Combine(whole, func(left, free int32) int32 { return min(left, max(0, free)) })
 }
 
 // begunBy leaves out, in place, the spans that begin at a time or later.
@@ -110,7 +101,7 @@ func (p *Planner) hasRoomBefore(h *Hold, now int64) bool {
 			p.layReservations()
 		}
 		i := p.reservations.named(h.Row.Part.Reservation)
-		if i < 0 || !within(held.Take, p.roomIn(i, nil, nil, held.From).Free(now, held.From, nil)) {
+		if i < 0 || !within(held.Take, p.roomIn(i, nil, nil).Free(now, held.From, nil)) {
 			return false
 		}
 		defer lift(p.base, begunBy(held.From, idleOf(p.reservations.list[i:])))()
@@ -129,7 +120,7 @@ type letting struct {
 	// telling is how soon victims could be told.
 	telling time.Duration
 	// victims and line are found when first needed. The line is that of the tenants that have no hold, and has kept.
-	victims []Span
+	victims *plan.Timeline
 	line    *plan.Timeline
 	// kept is the room that tenants keep while they wait, or the parent decides.
 	kept []Span
@@ -162,17 +153,18 @@ func (l *letting) slotOf(pt *part) int {
 
 // lineFor returns the room that a tenant has.
 func (l *letting) lineFor(pt *part, overVictims bool) *plan.Timeline {
-	var victims, own []Span
+	var victims *plan.Timeline
+	var own []Span
 	if overVictims {
 		if l.victims == nil {
-			l.victims = l.uncovered(toldIn(l.telling, l.listVictims(l.now)), l.reservations.list[:l.age], l.now)
+			l.victims = l.uncovered(l.freedIn(l.telling, l.now), l.reservations.list[:l.age])
 		}
 		victims = l.victims
 	}
 	if pt.hold != nil {
 		own = pt.hold.spans
 	}
-	line := l.roomIn(l.age, victims, own, plan.Never)
+	line := l.roomIn(l.age, victims, own)
 	swap(line, nil, l.kept)
 	return line
 }
@@ -327,7 +319,7 @@ func (l *letting) keep(spans ...Span) {
 // serve quotes or nudges for a tenant, and reports whether it keeps room for that.
 func (l *letting) serve(pt *part, s *slot, first bool) bool {
 	room, h := l.earliest(pt, s, 0), pt.hold
-	clearBy := clearByOf(l.victims, room.From, l.now)
+	clearBy := clearByOf(l.victims, len(l.capacity), room.From, l.now)
 	turn := room.Take != nil && (first || h != nil || room.From <= pt.NotBefore || clearBy != 0)
 	pt.inRoom = []Span{room}
 	if h != nil && turn {

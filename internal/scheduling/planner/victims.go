@@ -23,6 +23,21 @@ type Victim struct {
 	Spans []Span
 	// Loss is the node-seconds of work that it would have lost by then, on all its clusters.
 	Loss float64
+	// Up to GoodUntil, time only moves the spans' beginnings, and Work gives the loss.
+	GoodUntil int64
+	Work      Work
+}
+
+// Work is what an attempt has been doing, on so many nodes.
+type Work struct {
+	Nodes int32
+	Since int64
+	Grace time.Duration
+}
+
+// LostAt returns the node-seconds that are in vain if it is told to stop at a time.
+func (w Work) LostAt(now int64) float64 {
+	return float64(w.Nodes) * (max(time.Second, time.Duration(now-w.Since)) + w.Grace).Seconds()
 }
 
 // Job is the id of the victim's job.
@@ -39,8 +54,10 @@ func (v Victim) nodes() (nodes int32) {
 
 // An Evictor stops runs for the holds that evict.
 type Evictor interface {
-	// Victims lists them in a fixed order.
-	Victims(now int64) []Victim
+	// Preemptible lists the jobs that have such runs, and Staging those that have such stage-ins, in any order.
+	Preemptible() []uint64
+	Staging() []uint64
+	VictimsOf(job uint64, now int64) []Victim
 	// Clear tells a hold's victims to stop, if it has any, and saves its committed claim as cleared for some nodes of each lot.
 	Clear(h *Hold, take []int32, victims []Victim)
 }
@@ -48,7 +65,7 @@ type Evictor interface {
 // EvictWith must come before any part that evicts.
 func (p *Planner) EvictWith(e Evictor) { p.clearing.evictor = e }
 
-// VictimsChanged follows news of a preemptible run.
+// VictimsChanged follows news of a preemptible run or stage-in.
 func (p *Planner) VictimsChanged() {
 	p.memo = memo{}
 	if len(p.reservations.tenants) > 0 || slices.ContainsFunc(p.clearing.parts, (*part).seeksVictims) {
@@ -80,28 +97,29 @@ func toldIn(delay time.Duration, victims []Victim) (spans []Span) {
 	return spans
 }
 
-// listVictims returns them by price, as they were at the first call of this batch. The caller must not change them.
-func (p *Planner) listVictims(now int64) []Victim {
-	if p.memo.victims == nil {
-		p.memo.victims = append([]Victim{}, p.clearing.evictor.Victims(now)...)
-		slices.SortFunc(p.memo.victims, byPrice)
-	}
-	return p.memo.victims
-}
-
 // evictable is the runs that a quote for a part that evicts may overlook. It never changes.
 type evictable struct {
-	spans []Span
-	// line has them as free nodes.
+	// line has them as free nodes, and any is set unless there are none.
 	line *plan.Timeline
+	any  bool
 }
 
 func (p *Planner) evictable(now int64) evictable {
 	if p.memo.evictable == nil {
-		spans := p.uncovered(toldIn(tellingTime, p.listVictims(now)), p.reservations.list, now)
-		p.memo.evictable = &evictable{spans, p.stacked(spans, nil)}
+		e := &evictable{line: p.uncovered(p.freedIn(tellingTime, now), p.reservations.list)}
+		for lot := range int32(len(p.capacity)) {
+			e.any = e.any || e.line.StepEnd(lot, now) != plan.Never
+		}
+		p.memo.evictable = e
 	}
 	return *p.memo.evictable
+}
+
+func (s *sweep) spansOfVictims(e evictable) []Span {
+	if !e.any {
+		return nil
+	}
+	return clipToFree(e.line, Span{From: s.now, Until: plan.Never, Take: s.capacity})
 }
 
 // overlooked is all that would give way to a part.
@@ -110,7 +128,7 @@ type overlooked struct {
 	victims evictable
 }
 
-func (o overlooked) any() bool { return o.spans != nil || len(o.victims.spans) > 0 }
+func (o overlooked) any() bool { return o.spans != nil || o.victims.any }
 
 // over runs look with that off the line.
 func (s *sweep) over(o overlooked, look func()) {
@@ -118,7 +136,7 @@ func (s *sweep) over(o overlooked, look func()) {
 }
 
 func (s *sweep) overVictims(victims evictable, look func()) {
-	if len(victims.spans) == 0 {
+	if !victims.any {
 		look()
 	} else {
 		s.line.With(&s.overlay, victims.line, look)
@@ -126,7 +144,7 @@ func (s *sweep) overVictims(victims evictable, look func()) {
 }
 
 func (s *sweep) mayEvict(w waiter) bool {
-	return len(s.evictable.spans) > 0 && w.part != nil && w.part.spec.Evicts
+	return s.evictable.any && w.part != nil && w.part.spec.Evicts
 }
 
 // firstOverVictims returns a waiting part's first room from a time on. Like its hold, that overbooks the line.
@@ -195,13 +213,21 @@ func (p *pass) clearBy(pt *part, at int64) int64 {
 	if !pt.spec.Evicts {
 		return 0
 	}
-	return clearByOf(p.evictable.spans, at, p.now)
+	return clearByOf(p.evictable.line, len(p.capacity), at, p.now)
 }
 
-func clearByOf(evictable []Span, at, now int64) int64 {
-	sets := func(s Span) bool { return time.Duration(s.From-at).Abs() <= core.ArmAhead }
-	if at == now || slices.ContainsFunc(evictable, sets) {
+// clearByOf returns a start, if it is now or victims' leaving sets it. Their line may be nil.
+func clearByOf(victims *plan.Timeline, lots int, at, now int64) int64 {
+	const near = int64(core.ArmAhead)
+	if at == now {
 		return at
+	}
+	for lot := int32(0); victims != nil && int(lot) < lots; lot++ {
+		for step := victims.StepEnd(lot, at-near-1); step-near <= at && step != plan.Never; step = victims.StepEnd(lot, step) {
+			if victims.Lowest(lot, step, step) > victims.Lowest(lot, step-1, step) {
+				return at
+			}
+		}
 	}
 	return 0
 }
