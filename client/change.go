@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/fnv"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +32,9 @@ func (c *Client) Change(ctx context.Context, patience time.Duration, request *tu
 	if len(ch.portions) < 2 {
 		ch.round(ctx, 0)
 		return outcomesOf(request.Ids, ch.portions)
+	}
+	if request.Cancel {
+		ch.introduce(request.Ids)
 	}
 	ch.prepare(ctx)
 	last, stop := outlast(ctx)
@@ -73,6 +78,21 @@ func portionsOf(request *tuttiv1.ChangeRequest) (portions []*portion) {
 		p.request.Ids = append(p.request.Ids, id)
 	}
 	return portions
+}
+
+// introduce tells each scheduler of a cancel which others to ask, should its second round not come.
+func (ch change) introduce(ids []uint64) {
+	digest := fnv.New64a()
+	_ = binary.Write(digest, binary.BigEndian, slices.Compact(slices.Sorted(slices.Values(ids)))) // A hash takes anything.
+	for _, p := range ch.portions {
+		p.request.Digest, p.request.Others = digest.Sum64(), nil
+		for _, other := range ch.portions {
+			if other != p {
+				p.request.Others = append(p.request.Others, slices.Min(other.request.Ids))
+			}
+		}
+		slices.Sort(p.request.Others)
+	}
 }
 
 // each calls do at once for all the portions that have not failed.

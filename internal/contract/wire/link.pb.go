@@ -1785,6 +1785,7 @@ type JobNews struct {
 	Progress      uint64          `protobuf:"varint,402,opt,name=progress,proto3" json:"progress,omitempty"`
 	HeardProgress uint64          `protobuf:"varint,403,opt,name=heard_progress,json=heardProgress,proto3" json:"heard_progress,omitempty"`
 	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
+	Cancel        *JobNews_Cancel `protobuf:"bytes,550,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Remnant, from a restored parent, names an attempt. The child answers with the rest.
 	Remnant       *Remnant     `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	Keys          *StartedKeys `protobuf:"bytes,530,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -1888,6 +1889,13 @@ func (x *JobNews) GetHeardProgress() uint64 {
 func (x *JobNews) GetNaming() *JobNews_Naming {
 	if x != nil {
 		return x.Naming
+	}
+	return nil
+}
+
+func (x *JobNews) GetCancel() *JobNews_Cancel {
+	if x != nil {
+		return x.Cancel
 	}
 	return nil
 }
@@ -4983,6 +4991,75 @@ func (x *JobNews_Naming) GetJobs() []uint64 {
 	return nil
 }
 
+// Cancel asks a scheduler whether it has had the second round of a cancel, and comes back with the answer.
+type JobNews_Cancel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int32                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Mark          []byte                 `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Made          *bool                  `protobuf:"varint,4,opt,name=made,proto3,oneof" json:"made,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobNews_Cancel) Reset() {
+	*x = JobNews_Cancel{}
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobNews_Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobNews_Cancel) ProtoMessage() {}
+
+func (x *JobNews_Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobNews_Cancel.ProtoReflect.Descriptor instead.
+func (*JobNews_Cancel) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 3}
+}
+
+func (x *JobNews_Cancel) GetFrom() int32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *JobNews_Cancel) GetTo() int32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *JobNews_Cancel) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *JobNews_Cancel) GetMade() bool {
+	if x != nil && x.Made != nil {
+		return *x.Made
+	}
+	return false
+}
+
 type Lacks_Lack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4995,7 +5072,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5084,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5258,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xf7\x06\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x90\b\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -5192,7 +5269,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05heard\x18\x91\x03 \x01(\x04R\x05heard\x12\x1b\n" +
 	"\bprogress\x18\x92\x03 \x01(\x04R\bprogress\x12&\n" +
 	"\x0eheard_progress\x18\x93\x03 \x01(\x04R\rheardProgress\x123\n" +
-	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12.\n" +
+	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x123\n" +
+	"\x06cancel\x18\xa6\x04 \x01(\v2\x1a.tutti.wire.JobNews.CancelR\x06cancel\x12.\n" +
 	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x12,\n" +
 	"\x04keys\x18\x92\x04 \x01(\v2\x17.tutti.wire.StartedKeysR\x04keys\x1aq\n" +
 	"\x03End\x12\x10\n" +
@@ -5213,7 +5291,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\x05R\x02to\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04jobs\x18\x05 \x03(\x04R\x04jobsB\t\n" +
+	"\x04jobs\x18\x05 \x03(\x04R\x04jobs\x1ab\n" +
+	"\x06Cancel\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x05R\x02to\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\fR\x04mark\x12\x17\n" +
+	"\x04made\x18\x04 \x01(\bH\x00R\x04made\x88\x01\x01B\a\n" +
+	"\x05_madeB\t\n" +
 	"\a_midwayB\t\n" +
 	"\a_fenced\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
@@ -5458,7 +5542,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),                  // 0: tutti.wire.Phase
 	(*ToChild)(nil),             // 1: tutti.wire.ToChild
@@ -5515,18 +5599,19 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*JobNews_End)(nil),         // 52: tutti.wire.JobNews.End
 	(*JobNews_Probe)(nil),       // 53: tutti.wire.JobNews.Probe
 	(*JobNews_Naming)(nil),      // 54: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),          // 55: tutti.wire.Lacks.Lack
-	nil,                         // 56: tutti.wire.Lacks.ClassesEntry
-	(*Visit)(nil),               // 57: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),       // 58: tutti.v1.Piece
-	(*Task)(nil),                // 59: tutti.wire.Task
-	(*Meeting)(nil),             // 60: tutti.wire.Meeting
-	(*Signals)(nil),             // 61: tutti.wire.Signals
-	(Outcome)(0),                // 62: tutti.wire.Outcome
-	(*RunStatus)(nil),           // 63: tutti.wire.RunStatus
-	(*Place)(nil),               // 64: tutti.wire.Place
-	(*tuttiv1.Reservation)(nil), // 65: tutti.v1.Reservation
-	(tuttiv1.State)(0),          // 66: tutti.v1.State
+	(*JobNews_Cancel)(nil),      // 55: tutti.wire.JobNews.Cancel
+	(*Lacks_Lack)(nil),          // 56: tutti.wire.Lacks.Lack
+	nil,                         // 57: tutti.wire.Lacks.ClassesEntry
+	(*Visit)(nil),               // 58: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),       // 59: tutti.v1.Piece
+	(*Task)(nil),                // 60: tutti.wire.Task
+	(*Meeting)(nil),             // 61: tutti.wire.Meeting
+	(*Signals)(nil),             // 62: tutti.wire.Signals
+	(Outcome)(0),                // 63: tutti.wire.Outcome
+	(*RunStatus)(nil),           // 64: tutti.wire.RunStatus
+	(*Place)(nil),               // 65: tutti.wire.Place
+	(*tuttiv1.Reservation)(nil), // 66: tutti.v1.Reservation
+	(tuttiv1.State)(0),          // 67: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5552,7 +5637,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	39, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	41, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	43, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	57, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	58, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	34, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
 	44, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
 	46, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
@@ -5567,7 +5652,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	20, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
 	48, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	58, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	59, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	5,  // 39: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
 	4,  // 40: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	9,  // 41: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
@@ -5575,48 +5660,49 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	52, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
 	53, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
 	54, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	49, // 46: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	51, // 47: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
-	4,  // 48: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	18, // 49: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	17, // 50: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	16, // 51: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 52: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	59, // 53: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	26, // 54: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	59, // 55: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	17, // 56: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	60, // 57: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	50, // 58: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
-	61, // 59: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	61, // 60: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	62, // 61: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	26, // 62: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	36, // 63: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	42, // 64: tutti.wire.Forget.end:type_name -> tutti.wire.Report
-	42, // 65: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 66: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	63, // 67: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	63, // 68: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	45, // 69: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	36, // 70: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	64, // 71: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	45, // 72: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	47, // 73: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	58, // 74: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	65, // 75: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
-	55, // 76: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	56, // 77: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	4,  // 78: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	59, // 79: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	50, // 80: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	66, // 81: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	52, // 82: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	55, // 46: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
+	49, // 47: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	51, // 48: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
+	4,  // 49: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	18, // 50: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	17, // 51: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	16, // 52: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 53: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	60, // 54: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	26, // 55: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	60, // 56: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	17, // 57: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	61, // 58: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	50, // 59: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
+	62, // 60: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	62, // 61: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	63, // 62: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	26, // 63: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	36, // 64: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	42, // 65: tutti.wire.Forget.end:type_name -> tutti.wire.Report
+	42, // 66: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 67: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	64, // 68: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	64, // 69: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	45, // 70: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	36, // 71: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	65, // 72: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	45, // 73: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	47, // 74: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	59, // 75: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	66, // 76: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	56, // 77: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	57, // 78: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	4,  // 79: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	60, // 80: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	50, // 81: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	67, // 82: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	52, // 83: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5670,13 +5756,14 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Lacks)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tutti_wire_link_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 )
 
@@ -26,6 +27,8 @@ func CheckChange(r *tuttiv1.ChangeRequest) error {
 		fault = "only_queued goes with cancel"
 	case tuttiv1.ChangeRequest_Step_name[int32(r.Step)] == "":
 		fault = "there is no such step"
+	case len(r.Others) > core.MaxGroups:
+		fault = "others has one job for each other scheduler"
 	case r.Step != 0 && r.Key == "":
 		fault = "a step needs a key"
 	case len(r.Key) > MaxKey:

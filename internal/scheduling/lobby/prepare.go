@@ -13,6 +13,8 @@ import (
 const (
 	// lapseTick is the unit in which a sweep's wait is counted, so that a leader's pause uses up only one.
 	lapseTick = time.Second
+	// firstAskGap is how soon a cancel that is about to lapse asks the other schedulers again. It doubles.
+	firstAskGap = 50 * time.Millisecond
 	// lapsedLife is how long a lapsed cancel is remembered. Other schedulers may have had its second
 	// round, and an outage can delay the news of what that ended.
 	lapsedLife = 10 * time.Minute
@@ -40,7 +42,13 @@ func (l *Lobby) setStep(s *sweep, step tuttiv1.ChangeRequest_Step) {
 func (l *Lobby) awaitSecondRound(s *sweep, left time.Duration) {
 	switch {
 	case left > 0:
+		if s.deniedBy = nil; s.lapsed() && left%jobspec.PreparedLife == 0 {
+			l.askFellows(s) // One may have had its second round late.
+		}
 		l.timers.Set(&s.lapse, l.env.Now().Add(lapseTick), func() { l.awaitSecondRound(s, left-lapseTick) })
+	case s.Request.Cancel && !s.lapsed() && !l.askFellows(s):
+		wait := min(firstAskGap-left, lapseTick)
+		l.timers.Set(&s.lapse, l.env.Now().Add(wait), func() { l.awaitSecondRound(s, left-wait) })
 	case s.Request.Cancel && !s.lapsed():
 		l.setStep(s, tuttiv1.ChangeRequest_STEP_ABANDON)
 		l.awaitSecondRound(s, lapsedLife)

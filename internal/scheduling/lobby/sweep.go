@@ -33,6 +33,9 @@ type sweep struct {
 	// calls wait until it has done all that its step allows.
 	calls []*core.Call
 	lapse timers.Timer
+	// deniedBy has the groups that have said that they had no second round of the cancel with this mark.
+	deniedBy []int
+	marked   []byte
 }
 
 // sweeps are those that are not complete.
@@ -120,6 +123,7 @@ func (l *Lobby) resumeSweeps() {
 
 // pursue has a sweep do all that its step allows.
 func (l *Lobby) pursue(s *sweep) {
+	l.noteSecondRound(s)
 	switch ss := &l.sweeps; {
 	case slices.Contains(ss.line, s):
 	case s.deferred() || s.done == len(s.Request.Ids):

@@ -114,6 +114,9 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 	if news.Probe != nil {
 		l.probed(news.Probe)
 	}
+	if news.Cancel != nil {
+		l.hearOfCancel(news.Cancel)
+	}
 	if news.Naming != nil {
 		l.hearNaming(news.Naming)
 	}
