@@ -209,10 +209,8 @@ func (y *occupancy) count(o *occupant, sign int32) {
 		y.planner.CountPreemptible(o.take, int64(o.until), sign)
 		y.planner.RunChanged(o.run.ID.Job)
 	}
-	if span := []planner.Span{{Job: o.run.ID.Job, Until: int64(o.until), Take: o.take}}; sign > 0 {
-		y.planner.CountTenant(o.reservation, nil, span)
-	} else {
-		y.planner.CountTenant(o.reservation, span, nil)
+	if o.reservation != "" {
+		y.countTenant(o, sign)
 	}
 	if planner.Total(o.take) < o.nodes {
 		y.planner.DrainingChanged()
@@ -220,6 +218,14 @@ func (y *occupancy) count(o *occupant, sign int32) {
 	for class, n := range o.take {
 		y.busy[class] += sign * n
 		y.endSum += int64(sign*n) * (int64(o.until) / int64(time.Second))
+	}
+}
+
+func (y *occupancy) countTenant(o *occupant, sign int32) {
+	if span := []planner.Span{{Job: o.run.ID.Job, Until: int64(o.until), Take: o.take}}; sign > 0 {
+		y.planner.CountTenant(o.reservation, nil, span)
+	} else {
+		y.planner.CountTenant(o.reservation, span, nil)
 	}
 }
 

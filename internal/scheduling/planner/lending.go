@@ -30,13 +30,15 @@ func (p *Planner) layReservations() {
 		return
 	}
 	now := int64(p.env.Now())
-	if p.countPreparing(); all.unfit {
+	if all.unfit {
+		p.countPreparing()
 		p.fitReservations(now, true)
 	}
 	inUse := len(all.tenants) > 0 || len(p.tenancies) > 0
 	if !all.stale && !p.relet && (!inUse || all.laidAt == p.version) {
 		return
 	}
+	p.countPreparing()
 	p.memo = memo{listed: p.memo.listed, laid: true}
 	for _, r := range all.list {
 		for i := range r.slots {
