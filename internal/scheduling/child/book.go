@@ -34,6 +34,8 @@ type book struct {
 	whyNotLonger func(*occupant, time.Duration) string
 
 	holds map[uplink.Attempt]*hold
+	// weight is that of them all.
+	weight int
 	// fallbacks has the holds that keep one, by job.
 	fallbacks map[uint64]*hold
 	// arming lists the holds that are due to be armed, and armMore is set while some wait for a batch.
@@ -53,6 +55,7 @@ func (b *book) of(room *planner.Hold) *hold { return b.find(room.Row.Part.Job, r
 func (b *book) add(row *rows.ChildHold) *hold {
 	h := &hold{id: uplink.Attempt{Job: row.Part.Job, Number: row.Attempt}, Hold: planner.Hold{Row: row}}
 	b.holds[h.id] = h
+	b.weigh(h)
 	if h.mayMove() || row.Phase == armed {
 		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
 	}
@@ -126,7 +129,7 @@ func (b *book) place(m *wire.Hold) bool {
 	now, h := b.env.Now(), b.find(m.Part.Job, m.Attempt)
 	var moving *planner.Hold
 	switch {
-	case h == nil && len(m.Tasks) != len(m.Part.Pieces):
+	case h == nil && (len(m.Tasks) != len(m.Part.Pieces) || !b.affords(m)):
 		return false
 	case h != nil && (!h.mayMove() || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
 		return false
@@ -264,13 +267,19 @@ func (b *book) Inventory() (reports []*wire.Report) {
 	return reports
 }
 
-func (b *book) save(h *hold) { b.env.Put(h.key(), h.Row) }
+func (b *book) save(h *hold) {
+	b.env.Put(h.key(), h.Row)
+	if b.holds[h.id] == h {
+		b.weigh(h)
+	}
+}
 
 func (b *book) delete(h *hold) {
 	h.unreported = false
 	b.link.Untie(h.id)
 	b.timers.Stop(&h.hearing)
 	delete(b.holds, h.id)
+	b.weight, h.weight = b.weight-h.weight, 0
 	b.env.Delete(h.key())
 }
 

@@ -37,6 +37,8 @@ const (
 type hold struct {
 	planner.Hold
 	id uplink.Attempt
+	// weight is what it counts for in the book's.
+	weight int
 
 	lapse, arm, fallbackEnd, hearing timers.Timer
 

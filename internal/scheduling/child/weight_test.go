@@ -1,22 +1,32 @@
 package child
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
 )
 
-func TestKnownPartsCountForNobodyOnACluster(t *testing.T) {
+func TestHoldsCannotFillAClustersMemory(t *testing.T) {
 	r := newRig(t)
-	r.book(r.partOf(1000, "ann", 1, time.Minute), 1, 100)
-	var err error
-	if (host{r.Child}).WholeWeight() == 0 {
-		err = errors.New("a hold, which may be a guest's, weighs nothing")
+	r.site.Policy.MachineMemory = 40 << 20
+	hold := func(job uint64, bytes int) bool {
+		part := r.partOf(1000*job, "ann", 1, time.Minute)
+		task := &wire.Task{User: "ann", Limit: part.Limit, Script: &tuttiv1.Script{Text: strings.Repeat("#", bytes)}}
+		return r.Child.book.place(&wire.Hold{Part: part, Attempt: 1, Revision: 1, Start: at(100 * float64(job)), Tasks: []*wire.Task{task}})
 	}
-	knownbug.Expect(t, "E37", err)
+	job := uint64(1)
+	for job < 30 && hold(job, 1<<20) {
+		job++
+	}
+	if job < 10 || job > 20 || !hold(40, 100) {
+		t.Fatalf("hold %d of 1 MiB was the first to be refused, or a small one was too", job)
+	}
+	if r.Child.book.Abort(&wire.Abort{Job: 1000, Attempt: 1, Revision: 1}); !hold(job, 1<<20) {
+		t.Error("one that has gone left no room")
+	}
 }
 
 func TestAJobsEventsCountTowardItsWeight(t *testing.T) {

@@ -60,7 +60,12 @@ type Host struct {
 	loaded []*rows.Guest
 	// openings counts those of all links.
 	openings uint64
+	// parts counts all guests and their candidates.
+	parts int
 }
+
+// Weight returns what the guests count for in the parent's memory.
+func (h *Host) Weight() int { return h.parts * guestWeight }
 
 // A child is what the host knows of one of the site's clusters.
 type child struct {

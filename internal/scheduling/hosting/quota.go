@@ -20,6 +20,8 @@ const (
 	hour = 3600
 	// usualParts bounds a partner's guests and their candidates, whatever its quota, unless the offer has another bound.
 	usualParts = 10_000
+	// Each counts for guestWeight bytes, and all partners' may have one part in guestShare of what jobs may.
+	guestWeight, guestShare = 6000, 4
 )
 
 // A use is what counts against a partner's bounds.
@@ -73,6 +75,7 @@ func (g *guest) reckon() {
 		leaves = counts
 	}
 	g.used, g.leaving = g.used.minus(g.counts.minus(counts)), g.leaving.minus(g.leaves.minus(leaves))
+	g.Host.parts += counts.parts - g.counts.parts
 	g.counts, g.leaves = counts, leaves
 	if idle := g.lasts() && g.withdrawn && !active; g.counted && idle != g.row.Idle {
 		g.row.Idle = idle
@@ -96,6 +99,9 @@ func (l *link) affords(g *guest, part *wire.Part, isNew bool) error {
 	err := l.exceeds(l.used, more)
 	if never := l.exceeds(use{}, alone); never != nil {
 		return cmp.Or(err, never)
+	}
+	if err == nil && isNew && l.Weight() >= l.site.Policy.WholeMemory()/guestShare {
+		return fmt.Errorf("%w: guests have all of the memory that they may there", errNoRoomYet)
 	}
 	// Only a new part fails for a full quota, and only for what is known to fill it.
 	if err != nil && (g != nil && part.CandidateOf == 0 || l.exceeds(staying, more) == nil) {

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -42,6 +43,26 @@ func Weight(group int, spec *tuttiv1.JobSpec) int {
 	return weight + workflowWeight + piecesWeight(spec.Pieces)
 }
 
+// HoldWeight returns that of a hold with some tasks.
+func HoldWeight(tasks []*wire.Task) int {
+	weight := optionWeight
+	for _, task := range tasks {
+		weight += scriptWeight(task.Script)
+	}
+	return weight
+}
+
+func scriptWeight(script *tuttiv1.Script) int {
+	return proto.Size(script) + (len(script.GetEnv())+len(script.GetArgs()))*textWeight
+}
+
+// HasRoomFor reports whether something may be added that belongs to no job of this scheduler's. The largest are refused first.
+func (l *Lobby) HasRoomFor(weight int) bool {
+	const spare = 8
+	_, all := l.weights("")
+	return spare*weight <= l.site.Policy.WholeMemory()-all
+}
+
 // EventsWeight returns that of a job's history.
 func EventsWeight(events []*tuttiv1.Event) (weight int) {
 	for _, event := range events {
@@ -53,8 +74,7 @@ func EventsWeight(events []*tuttiv1.Event) (weight int) {
 // piecesWeight counts their scripts too.
 func piecesWeight(pieces []*tuttiv1.Piece) (weight int) {
 	for option := range jobspec.EveryOption(pieces) {
-		script := option.Script
-		weight += optionWeight + listWeight(option.Features) + proto.Size(script) + (len(script.GetEnv())+len(script.GetArgs()))*textWeight
+		weight += optionWeight + listWeight(option.Features) + scriptWeight(option.Script)
 	}
 	return weight
 }

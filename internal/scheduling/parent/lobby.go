@@ -116,7 +116,7 @@ func (p host) Unfinished(user string) int { return len(p.byUser[user]) }
 
 func (p host) Weight(user string) int { return p.weights[user] }
 
-func (p host) WholeWeight() int { return p.wholeWeight }
+func (p host) WholeWeight() int { return p.wholeWeight + p.partners.Host.Weight() }
 
 func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSummary() }
 
