@@ -8,6 +8,8 @@
 
 **Events** are weighed as they are saved. Once they take a user a quarter past the allowance, that user's holds and new limits are refused. A release, a settlement or a cancel never is.
 
-**Still open.** A cluster does not count the parent's parts beside its own jobs, and the parent does not count its guests.
+**Holds and guests** counted for nobody at first. A cluster now counts each hold with its scripts, and refuses a new one unless eight such would fit. The parent asks again.
+The parent counts each guest, and new ones wait while guests have a quarter of what jobs may.
 
-**Tests:** `TestManyUsersTogetherCannotFillTheMemory` and `TestArraysCountTowardTheWholeMemory`. Events have `TestAJobsEventsCountTowardItsWeight` and `TestHoldsAndReleasesCannotFillTheMemory`. `TestKnownPartsCountForNobodyOnACluster` is expected to fail.
+**Tests:** `TestManyUsersTogetherCannotFillTheMemory` and `TestArraysCountTowardTheWholeMemory`. Events have `TestAJobsEventsCountTowardItsWeight` and `TestHoldsAndReleasesCannotFillTheMemory`.
+Holds have `TestHoldsCannotFillAClustersMemory`.

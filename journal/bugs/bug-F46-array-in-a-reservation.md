@@ -12,6 +12,7 @@ Each of those four has a time of its own, and only a hold that evicts, or is bes
 **A first try** stopped there. The leader stayed, but each hold that was armed or cleared still lifted all the idle room. Batches took a quarter of a second, gos came late, and another user missed 12 of 50 starts.
 Those steps now lift it only if the plan is short without it.
 
-**Still open.** With 80,000 tasks on 50,000 reserved nodes and four busy cores, the leader stays, but each batch counts all tenants, and another user missed 12 of 50 starts.
+**At ten times the size** each batch still counted all tenants, and another user missed 12 of 50 starts. The planner now keeps a line of what each reservation's tenants have, which
+follows their holds and runs. The idle room is found again only when that changes, and only its difference is laid.
 
-**Tests:** `TestTheHoldsOfABatchShareOneCountOfTheTenants` and `TestALongBatchRefusesHoldsThatTheNextTakes`.
+**Tests:** `TestTheHoldsOfABatchShareOneCountOfTheTenants`, `TestALongBatchRefusesHoldsThatTheNextTakes` and `TestABatchDoesNotDescribeAgainTheVictimsThatHaveNotChanged`.
