@@ -235,7 +235,7 @@ func (g *guest) closeIfOver() {
 	}
 	delete(g.guests, g.row.HomeJob)
 	delete(g.byID, g.row.Id)
-	g.Host.parts -= g.counts.parts
+	g.parts -= g.counts.parts
 	g.used, g.leaving = g.used.minus(g.counts), g.leaving.minus(g.leaves)
 	g.env.Delete(core.NumberKey(Table, g.row.Id))
 	g.archive()

@@ -75,7 +75,7 @@ func (g *guest) reckon() {
 		leaves = counts
 	}
 	g.used, g.leaving = g.used.minus(g.counts.minus(counts)), g.leaving.minus(g.leaves.minus(leaves))
-	g.Host.parts += counts.parts - g.counts.parts
+	g.parts += counts.parts - g.counts.parts
 	g.counts, g.leaves = counts, leaves
 	if idle := g.lasts() && g.withdrawn && !active; g.counted && idle != g.row.Idle {
 		g.row.Idle = idle
