@@ -171,7 +171,7 @@ func byPrice(a, b Victim) int {
 
 // spareSome takes victims that fill the gap, and leaves out those that it can do without, the dearest first.
 func (g gap) spareSome(victims []Victim) (needed []Victim, take []int32) {
-	swap(g.line, toldIn(0, victims), nil)
+	swap(g.line, givenUpBy(victims), nil)
 	for _, v := range slices.SortedStableFunc(slices.Values(victims), func(a, b Victim) int { return cmp.Compare(b.Loss, a.Loss) }) {
 		if swap(g.line, nil, v.Spans); g.lacks() > 0 {
 			swap(g.line, v.Spans, nil)
@@ -179,7 +179,7 @@ func (g gap) spareSome(victims []Victim) (needed []Victim, take []int32) {
 		}
 	}
 	take = g.take()
-	swap(g.line, nil, toldIn(0, needed))
+	swap(g.line, nil, givenUpBy(needed))
 	return needed, take
 }
 

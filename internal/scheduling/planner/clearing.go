@@ -239,7 +239,7 @@ func (p *Planner) refitOverVictims(holds []*Hold, down []int32, changed func(*Ho
 	if len(holds) == 0 {
 		return nil
 	}
-	spans := toldIn(0, p.listVictims(int64(p.env.Now())))
+	spans := givenUpBy(p.listVictims(int64(p.env.Now())))
 	swap(p.base, spans, nil)
 	defer swap(p.base, nil, spans)
 	return slices.DeleteFunc(holds, func(h *Hold) bool { return p.refit(h, down, changed, p.anyNodes) })

@@ -114,7 +114,7 @@ func (p *Planner) strike(told []Victim) {
 }
 
 func untilTheirEnds(victims []Victim) []Span {
-	spans := toldIn(0, victims)
+	spans := givenUpBy(victims)
 	for i := range spans {
 		spans[i].From = 0
 	}

@@ -86,13 +86,10 @@ func (pt *part) seeksVictims() bool {
 	return pt.spec.Evicts && (pt.hold == nil || pt.hold.Row.Emptied == 0 && pt.hold.Claims()[0].ClearBy == 0)
 }
 
-// toldIn returns the spans that some victims would give up, if they were told only after a delay.
-func toldIn(delay time.Duration, victims []Victim) (spans []Span) {
+// givenUpBy returns the spans that some victims would give up.
+func givenUpBy(victims []Victim) (spans []Span) {
 	for _, v := range victims {
-		for _, s := range v.Spans {
-			s.From += int64(delay)
-			spans = append(spans, s)
-		}
+		spans = append(spans, v.Spans...)
 	}
 	return spans
 }
