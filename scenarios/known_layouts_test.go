@@ -65,12 +65,11 @@ func TestKnownANarrowJobTakesTheNodesOfAPieceThatEndsSecondsBeforeAnother(t *tes
 	knownbug.Expect(t, "E83", s.passed("wide", "low"))
 }
 
-func TestKnownAnUrgentJobCountsOnADrainingNodeThatItCannotClear(t *testing.T) {
+func TestAnUrgentJobCountsOnNoDrainingNodeThatItCannotClear(t *testing.T) {
 	s := onShift(t, sim.Options{})
 	s.send(0, job("firm", "cy", 20*hour, on("a", 4)))
 	s.send(5, draining("a[1-4]"))
 	s.send(10, hurried("urgent", on("a", 8)))
 	s.send(15, job("brief", "bob", minute, on("a", 1)))
-	s.RunUntil(20)
-	knownbug.Expect(t, "T23-7", errorIf(s.get("brief").Summary.State != running, "a job of a minute waits beside idle nodes"))
+	s.wantAt(20, "brief", running)
 }

@@ -564,7 +564,8 @@ type JobSpec struct {
 	// delayed, so it fails with FailedPrecondition, and a StaleTry.
 	Refusals uint32 `protobuf:"varint,101,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// FreshKey says that the sender has just drawn the key, and so knows of every try with it. No refusal is
-	// then saved, and the sender must take none as final once a try has had no answer.
+	// then saved, and the sender must take none as final once a try has had no answer. A repeat of that try
+	// must clear it, or a parent that has been restored may make a second job.
 	FreshKey bool `protobuf:"varint,110,opt,name=fresh_key,json=freshKey,proto3" json:"fresh_key,omitempty"`
 	// KeepWaiting has a job wait on, and not be cancelled, when a dependency can never be met. It needs new ones then.
 	KeepWaiting bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`

@@ -1,9 +1,9 @@
-# T23-7: an urgent job keeps nodes idle for draining ones that it cannot clear
+# T23-7: an urgent job kept nodes idle for draining ones that it could not clear
 
 **Found** by a model that tested the fix of T19-12, on real processes. A job of one minute waited beside four idle nodes.
 
-**Cause.** That fix lets an urgent job count on every draining node at once, whether or not its run can be preempted.
+**Cause.** That fix let an urgent job count on every draining node at once, whether or not its run could be preempted.
 
-**Open.** The stock of absent nodes needs a second timeline, without the preemptible runs.
+**Fix.** It counts on the others only from the ends of their runs, as any job does.
 
-**Test:** `TestKnownAnUrgentJobCountsOnADrainingNodeThatItCannotClear` is expected to fail.
+**Test:** `TestAnUrgentJobCountsOnNoDrainingNodeThatItCannotClear`.

@@ -81,7 +81,7 @@ func (c plannerHost) Running() []planner.Span {
 func (c plannerHost) Draining() (nodes []planner.DrainingNode) {
 	for _, n := range c.fleet.Draining() {
 		if o := c.occupancy.runs[n.Run.ID]; o != nil {
-			nodes = append(nodes, planner.DrainingNode{Class: n.Class, Since: n.Since, BusyUntil: o.until})
+			nodes = append(nodes, planner.DrainingNode{Class: n.Class, Since: n.Since, BusyUntil: o.until, Preemptible: n.Run.Preemptible()})
 		}
 	}
 	return nodes

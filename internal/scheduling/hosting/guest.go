@@ -212,7 +212,7 @@ func (g *guest) finished() bool {
 	switch {
 	case !g.counted || g.active():
 		return false
-	case g.row.Dismissed != "":
+	case g.row.Dismissed != "" && g.row.WrittenOff == "":
 		return g.withdrawn || g.row.Archived || g.presence != present // Its home may never be back.
 	}
 	return g.withdrawn && (g.final || !g.lasts())

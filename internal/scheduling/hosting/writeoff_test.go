@@ -1,14 +1,12 @@
 package hosting_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 )
 
 func (r *rig) wantHistory(states ...tuttiv1.State) []*tuttiv1.Summary {
@@ -121,9 +119,7 @@ func TestACompletedGuestThatItsHostHasCancelledDoesNotRunAgain(t *testing.T) {
 	if p.host.partner().Guests != 0 {
 		t.Error("the host still keeps it")
 	}
-	var wrong error
 	if len(p.host.call(p.host.parent, &tuttiv1.HistoryRequest{}).(*tuttiv1.HistoryResponse).Jobs) > 1 {
-		wrong = errors.New("it ran again as another guest")
+		t.Error("it ran again as another guest")
 	}
-	knownbug.Expect(t, "5408", wrong)
 }

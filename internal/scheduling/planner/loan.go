@@ -13,12 +13,15 @@ type DrainingNode struct {
 	Class int32
 	// Since is zero if an earlier leader drained it.
 	Since, BusyUntil core.Time
+	Preemptible      bool
 }
 
 // A stock is the absent nodes that would be free if they came back. It never changes.
 type stock struct {
 	line *plan.Timeline
-	// stages has their counts by class, from now and after some of the ends of runs. The last has them all.
+	// cleared is line without the preemptible runs.
+	cleared *plan.Timeline
+	// stages has their counts by class: from now, after some of the ends of runs, and once cleared. The last has them all.
 	stages [][]int32
 }
 
@@ -40,13 +43,17 @@ func (p *Planner) takeStock(now int64) *stock {
 		return n.Since == 0 && a.inherited <= now || n.Since != 0 && goneAt(n.Since) <= now
 	})
 	slices.SortStableFunc(nodes, func(x, y DrainingNode) int { return cmp.Compare(x.BusyUntil, y.BusyUntil) })
-	s, free := &stock{line: plan.NewTimeline(a.absent)}, slices.Clone(a.absent)
+	s, free := &stock{line: plan.NewTimeline(a.absent), cleared: plan.NewTimeline(a.absent)}, slices.Clone(a.absent)
+	cleared := slices.Clone(a.absent)
 	var busy []DrainingNode
 	for _, n := range nodes {
 		if free[n.Class] > 0 {
 			free[n.Class]--
 			s.line.Add(n.Class, 0, int64(n.BusyUntil), -1)
-			busy = append(busy, n)
+			if busy = append(busy, n); !n.Preemptible {
+				cleared[n.Class]--
+				s.cleared.Add(n.Class, 0, int64(n.BusyUntil), -1)
+			}
 		}
 	}
 	for i, n := range busy {
@@ -54,6 +61,9 @@ func (p *Planner) takeStock(now int64) *stock {
 			s.stages = append(s.stages, slices.Clone(free))
 		}
 		free[n.Class]++
+	}
+	if !slices.Equal(cleared, free) && !slices.Equal(cleared, s.stages[0]) {
+		s.stages = append(s.stages, cleared)
 	}
 	s.stages = append(s.stages, free)
 	return s
@@ -114,7 +124,7 @@ func divide(e *Entry, absent []int32) (d loan) {
 	return d
 }
 
-// mayClearAbsent reports whether an entry counts even on draining nodes, since their runs may be its victims.
+// mayClearAbsent reports whether an entry counts even on the draining nodes of preemptible runs, since those may be its victims.
 func (e *Entry) mayClearAbsent() bool { return e.part != nil && e.part.spec.Evicts }
 
 // offers returns the loans that an entry might start with in [first, last], beside other nodes.
@@ -122,12 +132,16 @@ func (s *sweep) offers(e *Entry, first, last int64) (list []loan) {
 	if !s.loans.serve(e.family) {
 		return nil
 	}
+	line := &s.loans.free.Timeline
+	if e.mayClearAbsent() {
+		line = s.loans.stock.cleared
+	}
 	for _, absent := range s.loans.stock.stages {
 		d := divide(e, absent)
 		if d.absent == nil || d.others == nil {
 			continue
 		}
-		if _, free := s.loans.free.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); free || e.mayClearAbsent() {
+		if _, free := line.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); free {
 			list = append(list, d)
 		}
 	}
@@ -147,11 +161,12 @@ func (s *sweep) bestOf(offers []loan, e *Entry, first, last int64) (start int64,
 
 // earliestWith returns an entry's first start in [first, last] with a loan, or NoRoom.
 func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
+	find := s.loans.free.Find
+	if e.mayClearAbsent() {
+		find = s.loans.stock.cleared.Earliest
+	}
 	for first = max(first, s.now+soonest); ; {
-		at, ok := first, first <= last
-		if !e.mayClearAbsent() {
-			at, ok = s.loans.free.Find(d.absent, first, last, e.Length)
-		}
+		at, ok := find(d.absent, first, last, e.Length)
 		if ok {
 			first, ok = s.line.Earliest(d.others, at, last, e.Length)
 		}
