@@ -25,4 +25,3 @@ func (s *stage) handOver(before func(proto.Message)) *client.Client {
 	s.t.Cleanup(c.Close)
 	return c
 }
-

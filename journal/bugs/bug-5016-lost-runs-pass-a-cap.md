@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** That seed shows it.
+**Test.** `TestKnownLostRunsCountAgainstNoCap` plays that seed, and is expected to fail.

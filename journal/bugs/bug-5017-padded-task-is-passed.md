@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** That seed shows it.
+**Test.** None. Other changes have since made that seed pass, and a model tester saw the like once on the real programs.

@@ -3,7 +3,10 @@ package explore
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
+
+	"tutti/internal/contract/knownbug"
 )
 
 func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
@@ -44,4 +47,13 @@ func TestSoundRunsRaiseNoAlarm(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownLostRunsCountAgainstNoCap(t *testing.T) {
+	t.Parallel()
+	err := Run(4643492690795701215, nil).Err
+	if err != nil && !strings.Contains(err.Error(), "with which ursula had") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "5016", err)
 }
