@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -32,12 +33,18 @@ func call[Request proto.Message, Response any](ctx context.Context, s *scheduler
 func callNoting[Request proto.Message, Response any](ctx context.Context, s *scheduler, e effect,
 	method func(api, context.Context, Request) (Response, error), request Request, doubt func(),
 ) (response Response, err error) {
+	pace, paced := ctx.Value(paceKey{}).(pacing)
+	if paced {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, pace.each, fmt.Errorf("gave up after %v", pace.each))
+		defer cancel()
+	}
 	err = s.repeatNoting(ctx, e, func(ctx context.Context, replica api) (err error) {
 		response, err = method(replica, ctx, request)
 		return unlessMalformed(err, request)
 	}, doubt)
-	if heard, ok := ctx.Value(heardKey{}).(func()); ok && err == nil {
-		heard()
+	if paced && err == nil {
+		pace.heard()
 	}
 	if change, ok := any(request).(interface{ GetKey() string }); ok {
 		err = withKey(err, change.GetKey())
@@ -45,11 +52,17 @@ func callNoting[Request proto.Message, Response any](ctx context.Context, s *sch
 	return response, err
 }
 
-type heardKey struct{}
+type paceKey struct{}
 
-// OnAnswer returns a context whose calls each call heard when they succeed, on any goroutine. A long listing can then time out only on silence.
-func OnAnswer(ctx context.Context, heard func()) context.Context {
-	return context.WithValue(ctx, heardKey{}, heard)
+type pacing struct {
+	each  time.Duration
+	heard func()
+}
+
+// OnAnswer returns a context whose calls each give up after some time, or call heard when they succeed, on any goroutine.
+// A long listing can then time out only on silence, and one scheduler's answers do not hide another's.
+func OnAnswer(ctx context.Context, within time.Duration, heard func()) context.Context {
+	return context.WithValue(ctx, paceKey{}, pacing{within, heard})
 }
 
 const notUTF8 = "the request holds text that is not UTF-8"

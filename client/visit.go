@@ -33,15 +33,19 @@ func (s stream) Own() bool { return s.own }
 // Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
 // private to the tutti program. It passes through one of the cluster's replicas, and moves to another if that fails.
 func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (Stream, string, error) {
-	conn, node, err := c.meet(ctx, request)
+	conn, node, err := c.meet(ctx, request, true)
 	// A change of leader may lose the word to the node. That has started nothing, since the two have not met.
 	if errors.Is(err, tether.ErrNoAnswer) && ctx.Err() == nil {
-		return c.meet(ctx, request)
+		return c.meet(ctx, request, false)
 	}
 	return conn, node, err
 }
 
-func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (Stream, string, error) {
+// firstCallAbroad is how soon a partner's node is asked again. The word is lost whenever the leader there has just gone.
+const firstCallAbroad = 2 * time.Second
+
+// meet makes one try. If that is the first and leads abroad, a brief one comes before it.
+func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest, brief bool) (Stream, string, error) {
 	s, err := c.forJob(ctx, request.GetId())
 	if err != nil {
 		return nil, "", err
@@ -62,8 +66,16 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (Strea
 		first, meet = first-1, tether.Abroad
 	}
 	addresses := slices.Concat(s.addresses[first:], s.addresses[:first])
-	conn, err := meet(ctx, tether.Dialers(addresses, config, &wire.Passage{Token: response.Token, Abroad: abroad}))
-	if err != nil {
+	waiting, brief := ctx, brief && abroad
+	if brief {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, firstCallAbroad)
+		defer cancel()
+	}
+	conn, err := meet(waiting, tether.Dialers(addresses, config, &wire.Passage{Token: response.Token, Abroad: abroad}))
+	if err != nil && brief && ctx.Err() == nil {
+		return c.meet(ctx, request, false)
+	} else if err != nil {
 		return nil, "", fmt.Errorf("%s was asked, and %w", response.Node, err)
 	}
 	return stream{conn, !abroad && response.Owner == c.User()}, response.Node, nil

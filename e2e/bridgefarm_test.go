@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,4 +66,29 @@ until wait; do :; done`, "true")
 	if s.wantSaves(1); s.exists("unwarned") {
 		t.Error("its task had no SIGTERM")
 	}
+}
+
+// A guard on a busy node may get to its order only once the script has had its SIGTERM, and acted on it.
+func TestBridgeSparesAStepOfTheGraceThoughItsGuardIsLate(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(`save='echo > saving-$SLURM_PROCID; until [ -e warned-0 -a -e warned-1 ]; do sleep 0.1; done; sleep 1; echo trap >> saved'
+trap 'srun --overlap sh -c "$save" &' TERM
+for node in ash1 ash2; do scontrol listpids $SLURM_JOB_ID.0 $node | awk 'NR > 1 { print $1 }'; done > guards
+srun sh -c 'trap "echo > warned-$SLURM_PROCID; exit" TERM; echo > up-$SLURM_PROCID; while :; do sleep 0.1; done' &
+until wait; do :; done`, "true")
+	spec.Grace = new(20.0)
+	id := s.submit(spec).Id
+	s.read("up-0")
+	s.read("up-1")
+	signalGuards := func(signal syscall.Signal) {
+		for _, guard := range strings.Fields(s.read("guards")) {
+			check(t, syscall.Kill(must(strconv.Atoi(guard))(t), signal))
+		}
+	}
+	signalGuards(syscall.SIGSTOP)
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.read("saving-0")
+	s.read("saving-1")
+	signalGuards(syscall.SIGCONT)
+	s.wantSaves(2)
 }

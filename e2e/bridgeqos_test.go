@@ -59,6 +59,10 @@ func TestBridgePromisesNothingMoreWhileItHasNoReaper(t *testing.T) {
 	s.up("name = 'bridged'\n" + s.slurms[ash].SiteTable() + "program = '" + tutti + "'\n" + ownBirch)
 	s.promise(s.workflow("true", "true"), 15*time.Minute)
 	time.Sleep(55 * time.Second)
+	first := s.submit(s.workflow("true", "true")).Id
+	s.awaitReason(first, "runs no reaper")
+	must(s.client.Cancel(s.ctx, first))(s)
+	check(t, s.kill(ash, trace.AllReplicas)()) // A new leader knows it too.
 	s.awaitReason(s.submit(s.workflow("true", "true")).Id, "runs no reaper")
 	s.keepsItsReservation(time.Second)
 	check(t, os.WriteFile(tutti, []byte("#!/bin/sh\nexec "+s.work+`/tutti "$@"`), 0o755))
@@ -108,5 +112,17 @@ func TestBridgeWorksWithANewPluginThatEditsScriptsAndRefusesRoot(t *testing.T) {
 	s.plugIn(`if job.account == nil then return slurm.ESLURM_INVALID_ACCOUNT end
 if job.script then job.script = string.gsub(job.script, "\n", "\nexport SITE=1\n", 1) end`)
 	s.finish(s.submit(s.charged("true", 1, "lab", "", "")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.nothingLeft()
+}
+
+func TestBridgeWorksWithAPluginThatChangesFolders(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.plugIn(`job.work_dir = "/tmp"`)
+	id := s.submit(s.workflow("true", "true")).Id
+	s.await(id, "its end", func(job *tuttiv1.Job) bool {
+		check(t, s.flood())
+		return job.Ended != 0
+	})
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.nothingLeft()
 }

@@ -156,7 +156,7 @@ func TestNewDependenciesReplaceAllOfAnArrays(t *testing.T) {
 	}
 	old, next := submit("--hold -a 1-300"), submit("--hold")
 	array := submit("-a 1-300 --after aftercorr:" + old + ",afterok:" + next)
-	sh.shows(sh.run(1, "after", "--to", "afterok:"+next, array+"_1"), "the whole array")
+	sh.run(0, "after", "--to", "afterok:"+old, array+"_1")
 	sh.run(0, "after", "--to", "afterok:"+next, array)
 	sh.run(0, "cancel", old)
 	sh.run(0, "release", next)

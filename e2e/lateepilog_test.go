@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +76,134 @@ func loseInProlog(t *testing.T, lose func(s *site, node string) (revive func() e
 		return fmt.Errorf("the order was %q", log)
 	}
 	return nil
+}
+
+func TestTheEpilogOfAnAgentThatRestartsInAPrologWaitsForTheJob(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
+		"prolog": "if mkdir once; then echo $SLURMD_NODENAME > node\n" + awaitFile("moved") + "else echo yes > moved\n" + awaitFile("go") + "fi",
+		"epilog": "[ $SLURMD_NODENAME = $(cat node) ] || exit 0; echo tidies >> log; touch go",
+	})
+	id := s.submit(s.spec(1, time.Hour, "echo runs >> log")).Id
+	node := s.read("node")
+	revive := must(s.Kill(s.agentOf(node)))(t)
+	s.read("moved")
+	check(t, revive())
+	s.eventually("its return", func() bool { return !strings.Contains(s.typed("sinfo -h -o %T -n "+node), "down") })
+	time.Sleep(30 * time.Second)
+	check(t, s.AwaitReady(s.ctx)) // As `tutti up` does.
+	s.touch("go")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantLog("runs", "tidies")
+}
+
+// With no other node free the epilog cannot wait. One that comes free meanwhile must not have its prolog undone.
+func TestAJobThatNeedsTheNodeWhoseAgentRestartedInAPrologWaitsForItsEpilog(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
+		"prolog": "[ $SLURM_JOB_NAME = ours ] || exit 0\nif mkdir once; then echo $SLURMD_NODENAME > node\n" + awaitFile("back") + "else echo prepares >> log; fi",
+		"epilog": "[ $SLURM_JOB_NAME = ours ] || exit 0\ntouch tidying\n" + awaitFile("freed") + "echo tidied >> log",
+	})
+	other := s.running(s.spec(3, time.Hour, awaitFile("tidying"))).Summary.Id
+	spec := s.spec(1, time.Hour, "echo runs >> log")
+	spec.Name = "ours"
+	id := s.submit(spec).Id
+	check(t, must(s.Kill(s.agentOf(s.read("node"))))(t)())
+	s.touch("back")
+	s.finish(other, tuttiv1.State_STATE_COMPLETED)
+	time.Sleep(2 * time.Second)
+	s.touch("freed")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantLog("tidied", "prepares", "runs", "tidied")
+}
+
+// sharedFolder has programs that make a job's folder where all nodes see it, and remove it.
+var sharedFolder = map[string]string{"prolog": "mkdir -p job$SLURM_JOB_ID", "epilog": "rm -rf job$SLURM_JOB_ID; echo $SLURMD_NODENAME >> log"}
+
+func TestAnAgentThatRestartsInAStageInLeavesWhatTheOthersHaveStaged(t *testing.T) {
+	forJobAndWorkflow(t, func(t *testing.T, others []string) {
+		s := newSiteWithPrograms(t, machinesSite, "", sharedFolder)
+		spec := s.spec(4, time.Minute, "cd job$SLURM_JOB_ID && cat 0 1 2 3")
+		spec.ForParent = others != nil
+		id := s.submit(withStageIn(spec, "touch job$SLURM_JOB_ID/$SLURM_NODEID; echo yes > staged$SLURM_NODEID\n"+awaitFile("go"))).Id
+		for number := range 4 {
+			s.read(fmt.Sprint("staged", number))
+		}
+		s.remove("staged3")
+		check(t, must(s.Kill(s.agentOf("ash4")))(t)())
+		s.read("staged3")
+		s.touch("go")
+		s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		s.awaitLog(4)
+	})
+}
+
+// Each way, one node leaves while the others have their files in the shared folder, and the script needs those.
+func TestANodeThatLeavesAStageInKeepsItsEpilogUntilTheJobHasEnded(t *testing.T) {
+	t.Parallel()
+	restart := func(s *site, node string) { check(s.T, must(s.Kill(s.agentOf(node)))(s.T)()) }
+	drain := func(s *site, node string) {
+		check(s.T, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: node, Reason: "a new agent"}))
+	}
+	killWatchdog := func(s *site, _ string) { s.typed("kill -9 $(cat watchdog1)") }
+	for name, c := range map[string]struct {
+		pieces   []int32
+		workflow bool
+		leave    func(s *site, node string)
+	}{
+		"restart":                    {[]int32{2, 1}, true, restart},
+		"drain":                      {[]int32{2}, false, drain},
+		"killed watchdog":            {[]int32{2}, false, killWatchdog},
+		"killed watchdog, none free": {[]int32{4}, true, killWatchdog},
+		"maintenance": {[]int32{2}, false, func(s *site, node string) {
+			s.wantTyped("tutti maintenance add now --nodes "+node+" --from now --for 1h", "now")
+		}},
+		"returns drained": {[]int32{4}, true, func(s *site, node string) {
+			drain(s, node)
+			restart(s, node)
+			time.Sleep(3 * time.Second)
+			check(s.T, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: node, Resume: true}))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// A node that has not staged in removes nothing, since a spare tidies at the start.
+			s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
+				"prolog": "mkdir -p shared", "epilog": "rm used-$SLURMD_NODENAME || exit 0; rm -rf shared; touch tidied-$SLURMD_NODENAME",
+			})
+			spec := s.spec(c.pieces[0], time.Minute, "cat shared/0 shared/1")
+			spec.ForParent = c.workflow
+			spec = withStageIn(spec, "touch shared/$SLURM_NODEID used-$SLURMD_NODENAME; echo $PPID > watchdog$SLURM_NODEID\n"+
+				"echo $SLURMD_NODENAME > staged$SLURM_NODEID\n"+awaitFile("go"))
+			for _, nodes := range c.pieces[1:] {
+				spec.Pieces = append(spec.Pieces, s.spec(nodes, time.Minute, "true").Pieces[0])
+			}
+			id := s.submit(spec).Id
+			s.read("staged0")
+			node := s.read("staged1")
+			s.remove("staged1")
+			c.leave(s, node)
+			s.read("staged1")
+			s.touch("go")
+			s.finish(id, tuttiv1.State_STATE_COMPLETED)
+			s.eventually("its epilog", func() bool { return s.typed("ls tidied-"+node) == "tidied-"+node })
+		})
+	}
+}
+
+// The cluster is full, so no other node can take its place.
+func TestANodeOfAPieceWithNoStageInReturnsToItWhileAnotherStagesIn(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"prolog": "echo yes > prolog-$SLURMD_NODENAME", "epilog": "true"})
+	spec := withStageIn(s.spec(3, time.Minute, "true"), "echo $SLURMD_NODENAME > staged$SLURM_NODEID\n"+awaitFile("go"))
+	spec.Pieces = append(spec.Pieces, s.spec(1, time.Minute, "true").Pieces[0])
+	id := s.submit(spec).Id
+	staging := []string{s.read("staged0"), s.read("staged1"), s.read("staged2")}
+	node := slices.DeleteFunc([]string{"ash1", "ash2", "ash3", "ash4"}, func(n string) bool { return slices.Contains(staging, n) })[0]
+	s.read("prolog-" + node)
+	s.remove("prolog-" + node)
+	s.remove("staged0")
+	check(t, must(s.Kill(s.agentOf(node)))(t)())
+	s.read("prolog-" + node)
+	s.touch("go")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	if s.typed("ls staged0") == "staged0" {
+		t.Error("the other piece was staged in again")
+	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -58,14 +59,7 @@ func TestAReceiptIsFoundThoughItsMachineLosesItsFenceEarly(t *testing.T) {
 			} else {
 				s = newSiteWithPrograms(t, machines("15s"), "", map[string]string{how: "true"})
 			}
-			id := s.submit(s.spec(1, time.Hour, unheardRun)).Id
-			machine := s.machineOf(0)
-			s.nodesNow(id)
-			must(s.Pause(machine.agent))(t)
-			s.touch("go")
-			s.eventually("the receipt", func() bool {
-				return must(filepath.Glob(s.work+"/.tutti-*-completed-"+strings.Repeat("?", 16)))(t) != nil
-			})
+			id, machine := s.completeUnheard()
 			if how == "dead" {
 				s.await(id, "the silence", inState(tuttiv1.State_STATE_UNKNOWN))
 				s.typed("tutti dead " + machine.node)
@@ -73,6 +67,74 @@ func TestAReceiptIsFoundThoughItsMachineLosesItsFenceEarly(t *testing.T) {
 			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); s.ranAgain() {
 				t.Errorf("it ran again: %v", job)
 			}
+		})
+	}
+}
+
+// completeUnheard returns a job that has left its receipt under a paused agent.
+func (s *site) completeUnheard(whileRunning ...func(spot)) (uint64, spot) {
+	id := s.submit(s.spec(1, time.Hour, unheardRun)).Id
+	machine := s.machineOf(0)
+	s.nodesNow(id)
+	must(s.Pause(machine.agent))(s.T)
+	for _, do := range whileRunning {
+		do(machine)
+	}
+	s.touch("go")
+	s.eventually("the receipt", func() bool {
+		return must(filepath.Glob(s.work+"/.tutti-*-completed-"+strings.Repeat("?", 16)))(s.T) != nil
+	})
+	return id, machine
+}
+
+func TestADeathIsDeclaredOnlyAfterSeveralMachinesHaveLookedForAReceipt(t *testing.T) {
+	s := newSiteFrom(t, machines("1m"))
+	id, machine := s.completeUnheard()
+	s.await(id, "the silence", inState(tuttiv1.State_STATE_UNKNOWN))
+	next := machine.agent
+	next.Agent++
+	must(s.Pause(next))(t)
+	s.typed("tutti dead " + machine.node)
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); s.ranAgain() {
+		t.Errorf("it ran again: %v", job)
+	}
+}
+
+func TestAReceiptIsFoundThoughItsAgentReturnsWithARecordThatLacksTheEnd(t *testing.T) {
+	t.Parallel()
+	for timeout, seen := range map[string]tuttiv1.State{"10m": tuttiv1.State_STATE_UNKNOWN, "15s": tuttiv1.State_STATE_PENDING} {
+		t.Run(seen.String(), func(t *testing.T) {
+			s, old := newSiteFrom(t, machines(timeout)), t.TempDir()
+			var data string
+			id, machine := s.completeUnheard(func(machine spot) {
+				data = s.Folder.Process(s.Config, machine.agent).Data()
+				s.eventually("a copy of its disk", func() bool { return exec.Command("cp", "-aT", data, old).Run() == nil })
+			})
+			revive := must(s.Wipe(machine.agent))(t)
+			check(t, exec.Command("cp", "-aT", old, data).Run())
+			s.await(id, "the silence", inState(seen))
+			check(t, revive())
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); s.ranAgain() {
+				t.Errorf("it ran again: %v", job)
+			}
+			s.eventually("its node", func() bool { return s.typed("sinfo -h -o %T -n "+machine.node) == "idle" })
+		})
+	}
+}
+
+func TestAReceiptIsFoundThoughItsAgentReturnsWithAnEmptyFolder(t *testing.T) {
+	t.Parallel()
+	for timeout, seen := range map[string]tuttiv1.State{"10m": tuttiv1.State_STATE_UNKNOWN, "15s": tuttiv1.State_STATE_PENDING} {
+		t.Run(seen.String(), func(t *testing.T) {
+			s := newSiteFrom(t, machines(timeout))
+			id, machine := s.completeUnheard()
+			revive := must(s.Wipe(machine.agent))(t)
+			s.await(id, "the silence", inState(seen))
+			check(t, revive())
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); s.ranAgain() {
+				t.Errorf("it ran again: %v", job)
+			}
+			s.eventually("its node", func() bool { return s.typed("sinfo -h -o %T -n "+machine.node) == "idle" })
 		})
 	}
 }

@@ -78,3 +78,40 @@ func TestOutputFromANodeWaitsForASlowReader(t *testing.T) {
 		t.Errorf("it gave %d bytes, and %v", len(got), err)
 	}
 }
+
+func TestAJobAtAPartnerHasItsCPUsItsLongestLimitAndItsNamedVariables(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), openFacility(t, 4*time.Minute, "nodes_per_agent = 1")
+	join(home, coast, time.Millisecond)
+	coast.offer(home)
+	run, spec := home.slurmShell(), home.across(coast, "sleep 60", "sleep 60")
+	id, cluster := home.running(spec).Summary.Id, spec.Pieces[1].Cluster
+	home.await(id, "its nodes", func(job *tuttiv1.Job) bool { return len(job.Summary.Nodes) == 2 && job.Summary.Nodes[1] != "" })
+	cpus := fmt.Sprint("sacct -nP -o AllocCPUS -j ", id)
+	during, _ := run(cpus)
+	home.says(0, "scancel", fmt.Sprint(id))
+	if after, _ := run(cpus); during != after || after == "" {
+		t.Errorf("it had %q while it ran, and %q afterwards", during, after)
+	}
+	held := home.across(coast, "true", "true")
+	held.Held = true
+	home.sh.shows(home.says(1, "scontrol", "update", "TimeLimit=UNLIMITED", fmt.Sprint("JobId=", home.submit(held).Id)), "quota")
+	if got, _ := run("DEPTH='4$0' srun -t1 -M " + cluster + " -D " + spec.Pieces[1].Script.Dir + " --export=ALL,DEPTH,PATH printenv DEPTH"); got != "4$0\n" {
+		t.Errorf("the task had %q", got)
+	}
+}
+
+func TestSacctCountsEachRunAtItsOwnCPUs(t *testing.T) {
+	sh, s := newOperatedSite(t, strings.Replace(smallSite, "cpus = 4", "cpus = 64", 1))
+	spec := s.spec(1, time.Hour, `sleep 2; [ $TUTTI_ATTEMPT -gt 1 ] || { echo $TUTTI_CLUSTER > first; sleep 600; }`)
+	spec.Pieces[0].Or = []*tuttiv1.Piece{{Cluster: "birch", Nodes: 1}}
+	id := s.submit(spec).Id
+	sh.run(0, "drain", s.read("first")+"[1-4]")
+	s.says(0, "scontrol", "requeue", fmt.Sprint(id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	var whole, first, second int
+	got, _ := s.slurmShell()("sacct -nP -o CPUTimeRAW && sacct -nPD -o CPUTimeRAW")
+	if _, err := fmt.Sscan(got, &whole, &first, &second); err != nil || first == 0 || whole != first+second {
+		t.Errorf("the job and its runs have %q", got)
+	}
+}

@@ -91,11 +91,15 @@ exec sleep 600`)
 	id := s.submit(spec).Id
 	s.read("up-0")
 	s.read("up-1")
-	asked := time.Now()
-	if out, code := s.slurmShell()(fmt.Sprint("scontrol requeue ", id)); code != 0 {
+	shell, asked := s.slurmShell(), time.Now()
+	if out, code := shell(fmt.Sprint("scontrol requeue ", id)); code != 0 {
 		t.Fatalf("scontrol gave %d: %s", code, out)
 	}
-	s.within("the end of the grace", asked.Add(16*time.Second), s.deathOfStubborn(), 1500*time.Millisecond)
+	died := s.deathOfStubborn()
+	if grace := died.Sub(asked); grace < 15*time.Second {
+		t.Errorf("its grace was at most %v", grace)
+	}
+	s.within("the end of the grace", asked, died, 17500*time.Millisecond)
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 

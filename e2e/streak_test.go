@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -93,5 +94,19 @@ func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {
 	}
 	if drains := s.drainsOfAsh(); drains != nil {
 		t.Errorf("the drains are %q", drains)
+	}
+}
+
+func TestAnArrayShunsTwoNodesOnWhichItsTasksFail(t *testing.T) {
+	for name, options := range map[string]string{"both in use": "", "one excluded": "--exclude=ash4"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteFrom(t, machinesSite)
+			id := must(strconv.ParseUint(s.typed("sbatch --parsable -p ash -N1 --exclusive -t 10 --array=1-40 "+options+
+				" --wrap 'case $SLURMD_NODENAME in ash[34]) sleep 0.2; exit 1;; esac; sleep 2; echo task >> done'"), 10, 64))(t)
+			s.await(id, "its end", func(job *tuttiv1.Job) bool { return job.Ended != 0 })
+			if done := strings.Count(s.read("done"), "task"); done < 20 {
+				t.Errorf("only %d of its 40 tasks were done", done)
+			}
+		})
 	}
 }

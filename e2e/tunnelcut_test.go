@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 func TestAPieceThatFailsAfterItsTunnelWasCutIsHeld(t *testing.T) {
@@ -40,6 +41,15 @@ func TestAPieceThatFailsAfterItsTunnelWasCutIsHeld(t *testing.T) {
 }
 
 func TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld(t *testing.T) {
+	check(t, failAfterACut(t, 1))
+}
+
+func TestKnownAPieceThatFailsAfterACutBeforeItsFirstConnectionFailsItsWorkflow(t *testing.T) {
+	knownbug.Expect(t, "E11", failAfterACut(t, 0))
+}
+
+// failAfterACut cuts off a listener that has had so many connections, and reports a workflow that is then failed, and not held.
+func failAfterACut(t *testing.T, connections int) error {
 	t.Parallel()
 	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
 	road := join(home, coast, 0)
@@ -52,7 +62,7 @@ func TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld(t *testing.T) {
 	id := home.submit(spec).Id
 	listener := must(net.Listen("tcp", home.read("own")))(t)
 	defer listener.Close()
-	for range 2 {
+	for range connections {
 		conn := must(net.Dial("tcp", coast.read("far")))(t)
 		must(listener.Accept())(t).Close()
 		conn.Close()
@@ -63,5 +73,12 @@ func TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld(t *testing.T) {
 	time.Sleep(9 * time.Second)
 	road.Cut.Store(false)
 	home.touch("missed")
+	job := home.await(id, "its verdict", func(job *tuttiv1.Job) bool {
+		return job.Ended != 0 || job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	})
+	if job.Ended != 0 {
+		return fmt.Errorf("it has ended as %v", job.Summary.State)
+	}
 	home.awaitHold(id, tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+	return nil
 }

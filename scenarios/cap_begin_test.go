@@ -30,13 +30,39 @@ func TestACapKeepsRoomForEveryTaskOfALaterArray(t *testing.T) {
 	s.wantAt(20, "long", pending)
 }
 
-func TestKnownAShortDrainCostsACappedJobItsNodes(t *testing.T) {
+// drainUnderACap has a short drain let a brief job have some of a wide one's cap. Another user has a node for some time.
+func drainUnderACap(t *testing.T, busy float64, partners ...trace.Piece) *stage {
 	s := withGPUs(t, 7, 1, "max_nodes = 8")
-	s.send(0, job("busy", "zed", hour, on("a", 1)))
-	s.send(1, ranked(5, job("higher", "bea", hour, on("a", 8))))
-	s.send(2, job("short", "bo", 60, on("a", 1)))
+	s.send(0, limited(2*hour, job("busy", "zed", busy, on("a", 1))))
+	s.send(1, ranked(5, job("higher", "bea", hour, append(partners, on("a", 8))...)))
+	s.send(2, limited(10*minute, job("short", "bo", 60, on("a", 1))))
 	s.send(3, job("lower", "zed", 20*hour, on("a", 1)))
 	s.drainBetween(10, 13, "g1")
+	return s
+}
+
+func TestAShortDrainCostsACappedJobNoNodes(t *testing.T) {
+	for busy, start := range map[float64]float64{12: 70, 40: 70, hour: hour} {
+		t.Run(fmt.Sprint(busy), func(t *testing.T) {
+			s := drainUnderACap(t, busy)
+			s.send(30, job("later", "bo", 2*minute, on("a", 1)))
+			s.finish(22*hour).wantStart("higher", start, start+2)
+		})
+	}
+}
+
+func TestAJobThatArrivesCappedDuringADrainLosesNoNodes(t *testing.T) {
+	s := withGPUs(t, 7, 1, "max_nodes = 8\n[policy.users.bea]\nmax_nodes = 8")
+	s.send(0, job("first", "bo", 30, on("a", 1)))
+	s.drainBetween(1, 50, "g1")
+	s.send(2, ranked(5, job("higher", "bea", hour, on("a", 8))))
+	s.send(3, job("short", "bo", 100, on("a", 1)))
+	s.send(60, job("lower", "zed", 20*hour, on("a", 1)))
+	s.finish(22*hour).wantStart("higher", 50, 105)
+}
+
+func TestKnownAShortDrainCostsACappedWorkflowItsNodes(t *testing.T) {
+	s := drainUnderACap(t, hour, on("b", 1))
 	s.RunUntil(30)
 	knownbug.Expect(t, "T19-16", errorIf(s.get("lower").Summary.State == running, "a lower job has taken a node for 20 hours"))
 }

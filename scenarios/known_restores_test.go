@@ -1,12 +1,15 @@
 package scenarios
 
 import (
+	"math"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func TestKnownARestoredParentForgetsALaterWorkflow(t *testing.T) {
@@ -28,4 +31,53 @@ func TestKnownClocksThatAreWrongAlikeAreBelieved(t *testing.T) {
 	s.send(20, notBefore(50, job("j", "ann", 100, on("a", 1))))
 	s.RunUntil(44)
 	knownbug.Expect(t, "E27", errorIf(s.get("j").Summary.State == tuttiv1.State_STATE_RUNNING, "it runs over 5 s before its begin time"))
+}
+
+// chargeThroughARestore cancels a job that ran at a backup, and had completed by its cluster's restore. It returns by how much its charge falls short.
+func chargeThroughARestore(s *stage) float64 {
+	s.send(1, job("j", "ann", 25, trace.Piece{Cluster: "a", Nodes: 2, Exclude: "a4"}))
+	s.restore("a", 20, 40, 45)
+	s.RunUntil(10)
+	ran := 2 * (20 - s.shownStart("j", running))
+	ask[*tuttiv1.CancelResponse](s, "a", &tuttiv1.CancelRequest{Id: s.wantAt(80, "j", pending).Id})
+	return ran - s.wantAt(85, "j", tuttiv1.State_STATE_CANCELLED).NodeSeconds
+}
+
+func TestARestoredJobIsChargedUpToTheBackup(t *testing.T) {
+	if short := chargeThroughARestore(machines(t)); math.Abs(short) > 2 {
+		t.Errorf("its charge is %.1f node-seconds short", short)
+	}
+}
+
+func TestKnownARestoredJobIsChargedOnlyUpToAnotherAgentsLastWord(t *testing.T) {
+	s := machines(t)
+	s.At(18.5, func() { s.silence(trace.Isolate, "a4", 3) })
+	short := chargeThroughARestore(s)
+	knownbug.Expect(t, "T34-3", errorIf(short > 2, "its charge is %.1f node-seconds short", short))
+}
+
+// findAgain has one restore lose a job that fails at 80 s, and a second bring it back. It has a dependent on another cluster.
+func findAgain(t *testing.T, gates trace.Gates) *stage {
+	s, first := replicated(t), job("first", "ann", 100, on("a", 1))
+	first.Limit = 70
+	s.restore("a", 5, 25, 30)
+	s.restore("a", 20, 50, 55)
+	s.send(10, first)
+	s.send(12, gated(job("next", "ann", 5, on("b", 1)), gates))
+	return s
+}
+
+func TestKnownTheDependentOfAJobThatASecondRestoreHasFoundSaysThatItCanNeverStart(t *testing.T) {
+	s := findAgain(t, trace.Gates{AfterAny: []string{"first"}})
+	s.wantAt(75, "first", running)
+	reason := s.wantAt(75, "next", pending).Reason
+	s.wantAt(150, "next", completed)
+	knownbug.Expect(t, "T30-10", errorIf(strings.Contains(reason, "never"), "it ran after it had said %q", reason))
+}
+
+func TestKnownAnAfternotokThatKeepsWaitingIsNotMetByAJobThatASecondRestoreHasFound(t *testing.T) {
+	s := findAgain(t, trace.Gates{AfterNotOK: []string{"first"}, KeepWaiting: true})
+	s.wantAt(150, "first", tuttiv1.State_STATE_TIMEOUT)
+	next := s.get("next").Summary
+	knownbug.Expect(t, "T30-10", errorIf(next.State == pending, "its job has failed, and it says %q", next.Reason))
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -41,5 +40,7 @@ func TestAJobBehindAFencedOneIsNotToldThatItStartsNow(t *testing.T) {
 	if low.Start < soon {
 		t.Errorf("it is reserved for %v", low)
 	}
-	knownbug.Expect(t, "T26-6", errorIf(low.Forecast.GetLikely() < soon, "its likely start is now"))
+	if low.Forecast.GetLikely() < soon {
+		t.Errorf("its likely start is too soon: %v", low)
+	}
 }

@@ -54,6 +54,6 @@ func TestAStartAfterAnyEndShowsNothingOfWhatThatJobWaitedFor(t *testing.T) {
 	s.RunUntil(10)
 	ask[*tuttiv1.CancelResponse](s, "a", &tuttiv1.CancelRequest{Id: s.Number("merge")})
 	s.RunUntil(40)
-	s.wantFate("merge", tuttiv1.State_STATE_PENDING, "has begun since")
+	s.wantFate("merge", tuttiv1.State_STATE_PENDING, "a job that waited for it shows that it has ended")
 	s.wantFate("late", tuttiv1.State_STATE_PENDING, "held after a restore")
 }

@@ -73,3 +73,36 @@ func TestARestoredParentTakesAFreshKeyWhileAClusterIsAway(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A client takes a stale answer as proof that no earlier try has made a job, and goes on with a key that it has drawn as with a fresh one.
+func TestARestoredParentCallsNoTryStaleWhoseJobItMayHaveLost(t *testing.T) {
+	s := replicated(t)
+	s.restore(parent, 5, 60, 70)
+	s.send(62, fault(trace.Kill, "a", trace.AllReplicas, 140))
+	s.send(62, fault(trace.Kill, "b", trace.AllReplicas, 140))
+	try := func(request *tuttiv1.SubmitRequest, refusals uint32) (uint64, error) {
+		request.Spec = job("w", "ann", 5, on("a", 1), on("b", 1)).Submission(s.Zero(), s.Number)
+		request.Spec.Refusals = refusals
+		answer, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, request)
+		return answer.GetJob().GetId(), err
+	}
+	s.RunUntil(10)
+	if _, err := try(&tuttiv1.SubmitRequest{Recall: true, BoundFor: "a"}, 0); err != nil { // That counts as a refusal.
+		t.Fatal(err)
+	}
+	made, err := try(&tuttiv1.SubmitRequest{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.RunUntil(80)
+	if id, err := try(&tuttiv1.SubmitRequest{}, 1); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("with its clusters away, the repeat gave %d, %v", id, err)
+	}
+	if id, err := try(&tuttiv1.SubmitRequest{Recall: true}, 0); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("with its clusters away, a look for the key gave %d, %v", id, err)
+	}
+	s.RunUntil(230)
+	if id, err := try(&tuttiv1.SubmitRequest{}, 1); jobspec.ExpiredIn(err).GetId() != made {
+		t.Errorf("the repeat gave %d, %v", id, err)
+	}
+}

@@ -1797,7 +1797,7 @@ type Summary struct {
 	Earlier []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Limits has each piece's time limit, if they differ. Limit is then the longest.
 	Limits []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
-	// Cpus and gpus have, for each piece of a finished job, those of its PieceRun.
+	// Cpus and gpus have, for each piece of a finished job or of one that the parent is running, those of its PieceRun.
 	Cpus []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	Gpus []int64 `protobuf:"varint,160,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	// Portions has theirs too, up to the last that is set.
@@ -3448,7 +3448,7 @@ type Details struct {
 	FalseStarts uint32        `protobuf:"varint,9,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Unmet has what it still waits for. A task also waits for its array's.
 	Unmet []*Dependency `protobuf:"bytes,10,rep,name=unmet,proto3" json:"unmet,omitempty"`
-	// ArrayId is set for a task that has not finished.
+	// ArrayId is that array, unless the task has finished or was given dependencies of its own.
 	ArrayId uint64 `protobuf:"varint,11,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
 	// Proposed has the jobs that a change which is under way would have it wait for.
 	Proposed      []uint64 `protobuf:"varint,550,rep,packed,name=proposed,proto3" json:"proposed,omitempty"`

@@ -101,6 +101,22 @@ var tallTales = []struct {
 		f.fault(record.Fault{Kind: record.Cut, Procs: []string{"west"}, Others: record.PartnersOf("west"), To: 90})
 	}},
 	{inQuota, func(f tale) { f.call(record.Partners, 60).NodeSeconds = 3600 * (record.PartnerQuota + 1) }},
+	{inQuota, func(f tale) { f.Calls[1].Ask.Pieces[1].Nodes = 251; f.see(record.Queue, 0, 105, record.Running) }},
+	{inQuota, func(f tale) {
+		f.Calls[1].Ask.Pieces[1].Nodes, f.Notes[1].Progress = 251, record.Progress{Last: 102}
+		f.see(record.Queue, 0, 105, record.Running)
+	}},
+	{inQuota, func(f tale) {
+		task := f.Notes[1]
+		task.Task, f.Notes[1].Last, f.Calls[1].Ask.Pieces[1].Nodes = true, 102, 251
+		f.Notes = append(f.Notes, task)
+		f.see(record.Queue, 0, 105, record.Running)
+	}},
+	{inQuota, func(f tale) {
+		f.Calls[1].Ask.Pieces[1].Nodes = 251
+		f.again(120.5)
+		f.see(record.Queue, 0, 120, record.Running)
+	}},
 	{inQuota, func(f tale) { f.Calls[1].Ask.Pieces[1].Nodes = 251; f.see(record.Queue, 0, 60, record.Promised) }},
 	{quotaBack, func(f tale) {
 		f.Homes["south"].Calls[0] = record.Call{Op: record.Partners, Outcome: record.OK, Name: "north", Sent: 150, Back: 150, NodeSeconds: 3600}

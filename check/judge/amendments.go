@@ -42,8 +42,26 @@ func (t *trial) judgeExtension(j *job) {
 // mayRefuseExtension takes a refusal's word that the nodes are needed, since holds cannot be seen.
 func (t *trial) mayRefuseExtension(call *record.Call) bool {
 	j := t.byID[call.ID]
+	if j != nil && strings.Contains(call.Error, "run into a maintenance window") && t.meetsWindow(j, call) {
+		return true
+	}
 	return j != nil && (strings.Contains(call.Error, "needed") || union(j.late, t.during(shaken, append(j.Clusters(), j.Group())...)).touch(call.Sent, call.Back) ||
 		!slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.launch < call.Sent && call.Back < a.launch+j.Limit-arming-slack }))
+}
+
+// meetsWindow reports whether the limit that a call asks for, with the grace and any epilog, reaches a window on one of the job's nodes.
+func (t *trial) meetsWindow(j *job, call *record.Call) bool {
+	needs := call.Limit + grace + slack
+	if t.Programs != "" {
+		needs += record.PrologLimit + 1 // That is the epilog's limit too.
+	}
+	return slices.ContainsFunc(t.calls[record.Book], func(book *record.Call) bool {
+		closed := func(node string) bool { return slices.Contains(book.Nodes, node) }
+		return book.Outcome != record.Refused && book.Sent < call.Back && call.Sent < book.Until+slack && slices.ContainsFunc(j.attempts, func(a *attempt) bool {
+			return a.launch < call.Back && call.Sent < j.late.passed(a.to)+window && book.From < a.launch+needs &&
+				slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return slices.ContainsFunc(script.Nodes, closed) })
+		})
+	})
 }
 
 // dismissed reports whether a script was stopped after the cancel of its piece had been sent.

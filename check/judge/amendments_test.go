@@ -44,3 +44,17 @@ func TestAWorkflowOutlastsOnlyAPieceThatWasCancelled(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExtensionIsRefusedOnlyForAWindowThatItMeets(t *testing.T) {
+	onlyIf(t, noRefusal, func(f *forge) {
+		f.refuse(record.Extend, 101, "plain")
+		call := f.lastCall()
+		call.ID, call.Limit, call.Error = plain, 90, "it would run into a maintenance window"
+		f.upkeep(record.Book, 95, 180)
+	}, map[string]func(*forge){
+		"it is on other nodes": func(f *forge) { f.lastCall().Nodes = []string{"a02"} },
+		"it was refused":       func(f *forge) { f.lastCall().Outcome, f.lastCall().Code = record.Refused, record.Expired },
+		"it begins later":      func(f *forge) { f.lastCall().From = 196 },
+		"it was added later":   func(f *forge) { f.lastCall().Sent = 102 },
+	})
+}

@@ -20,6 +20,14 @@ const (
 	linkLease = 25
 	// notice is the longest that a cluster may take to stop counting on an agent that has failed.
 	notice = 15
+	// canvass is the longest wait for a scheduler that is not thought to have a key's job.
+	canvass = 2
+	// silentMemory is how long a client spares itself that wait, once it has been in vain.
+	silentMemory = 30
+	// lastLook is how long a declaration of death waits for the machine's session to end, and for its jobs' receipts.
+	lastLook = 3
+	// reportsAtOnce is how many plans and other reports a scheduler works on for one user.
+	reportsAtOnce = 16
 )
 
 func (t *trial) judgeAppointments(j *job) {
@@ -136,6 +144,9 @@ func (t *trial) judgeSpeed(call *record.Call) {
 		return
 	}
 	took, allowed := call.Back-call.Sent, float64(failover)
+	if call.Op == record.Declare {
+		allowed += lastLook
+	}
 	if call.Op == record.Drain || call.Op == record.Book {
 		// It is acknowledged only once no job can still start on its nodes. Only a fault makes an armed start late.
 		allowed += arming
@@ -143,8 +154,50 @@ func (t *trial) judgeSpeed(call *record.Call) {
 			allowed += window
 		}
 	}
-	t.check(prompt, took < allowed || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
-		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
+	inTime := took < allowed || t.hindrances(call).touch(call.Sent, call.Back) || took < allowed+t.keySearch(call)+t.turnAwaited(call)
+	t.check(prompt, inTime, "%s of %v at %.2f took %.2f s: %s %s", call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
+}
+
+// keySearch is how long a submission may wait for a silent scheduler, since it asks all of them for its key.
+func (t *trial) keySearch(call *record.Call) float64 {
+	if keyed(call) && slices.ContainsFunc(t.Schedulers(), func(group string) bool {
+		return t.during(out, group).touch(call.Sent, call.Sent+canvass) && !t.knownSilent(group, call)
+	}) {
+		return canvass
+	}
+	return 0
+}
+
+func keyed(call *record.Call) bool {
+	return call.Via == record.Go && (call.Op == record.Submit || call.Op == record.Clash)
+}
+
+// knownSilent reports whether a call's client has already waited out a scheduler in this outage, and must still remember that.
+func (t *trial) knownSilent(group string, call *record.Call) bool {
+	return t.during(out, group).onsets(silentMemory).touch(call.Sent, call.Sent) && slices.ContainsFunc(t.all, func(other *record.Call) bool {
+		return keyed(other) && other.User == call.User && other.Admin == call.Admin && other.Sent+canvass <= other.Back &&
+			other.Back < call.Sent && t.when[subject{surelyOut, group}].cover(other.Sent, call.Sent)
+	})
+}
+
+func report(call *record.Call) bool {
+	return call.Op == record.Plan || call.Op == record.Share || call.Op == record.Details
+}
+
+// turnAwaited is how long a report may wait while its user's places at that scheduler are all taken by others that a fault holds up.
+func (t *trial) turnAwaited(call *record.Call) float64 {
+	var ends []float64
+	for _, other := range t.all {
+		if other.Sent < call.Sent && call.Sent < other.Back && report(call) && report(other) && other.User == call.User &&
+			slices.Equal(other.Groups, call.Groups) && t.hindrances(other).touch(call.Sent, call.Sent) {
+			ends = append(ends, other.Back)
+		}
+	}
+	if len(ends) < reportsAtOnce {
+		return 0
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-reportsAtOnce] - call.Sent
 }
 
 // hindrances gives the times at which a call may be late or refused.

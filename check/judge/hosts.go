@@ -50,6 +50,28 @@ func (h *hearing) overQuota(v *voyage) bool {
 	})
 }
 
+// leftHost reports whether all of a running workflow's scripts and tasks at a host had ended by a call's answer. Its part there then counts for nothing.
+func leftHost(v *voyage, host string, call *record.Call) bool {
+	if v == nil {
+		return false
+	}
+	// An attempt is shown as running a moment before its first note.
+	var latest *attempt
+	for _, a := range v.attempts {
+		if a.from <= call.Back+1 && (latest == nil || a.from > latest.from) {
+			latest = a
+		}
+	}
+	for i, piece := range v.Pieces {
+		ended := func(script *record.Note) bool { return script.Piece == i && (script.Exit != nil || script.Term != 0) }
+		lives := func(note *record.Note) bool { return note.Piece == i && note.Last > call.Back }
+		if record.HostOf(piece.Cluster) == host && (latest == nil || !slices.ContainsFunc(latest.scripts, ended) || slices.ContainsFunc(latest.notes(), lives)) {
+			return false
+		}
+	}
+	return true
+}
+
 func (h *hearing) judgeHost(site string, call *record.Call) {
 	switch {
 	case call.Op == record.Intrude:
@@ -69,7 +91,7 @@ func (h *hearing) judgeHost(site string, call *record.Call) {
 		for _, host := range record.PartnersOf(site) {
 			nodes := 0
 			for _, seen := range call.Jobs {
-				if o := h.byName[seen.Name]; o != nil && (seen.State == record.Promised || seen.State == record.Running) {
+				if o := h.byName[seen.Name]; o != nil && (seen.State == record.Promised || seen.State == record.Running && !leftHost(h.byID[homeID{site, seen.ID}], host, call)) {
 					nodes += nodesAt(host, o.Ask)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 
 var (
 	notServed = newRule(keeping, "a revoked credential is never served")
+	confirmed = newRule(keeping, "a revocation that is repeated succeeds in the end")
 	backedUp  = newRule(keeping, "a restore has each job that was acknowledged before the backup, and none from after it")
 	asItWas   = newRule(keeping, "a job that had finished is as it was, and does not run again")
 	runsAgain = newRule(keeping, "a job that had not finished runs again once it is released")
@@ -23,6 +24,7 @@ func (t *trial) judgeRevocations() {
 		if call.Outcome == record.OK {
 			revoked[call.Name] = call.Back
 		}
+		t.check(confirmed, revoked[call.Name] != 0, "%s was not revoked at %.2f, or later: %s", call.Name, call.Sent, call.Error)
 	}
 	for _, call := range t.all {
 		if at, ok := revoked[call.User]; ok && call.Sent > at {

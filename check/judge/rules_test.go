@@ -125,7 +125,7 @@ var forgeries = []forgery{
 	{prompt, func(f *forge) {
 		f.fault(record.Kill, 80, 85, "parent-replica-1")
 		f.fault(record.Kill, 80, 85, record.Replicas("c")...)
-		f.ask("next").After, f.try("next").Back = "flow", 83.1
+		f.ask("next").After, f.try("next").Back = "flow", 83.1+canvass
 	}},
 
 	{notGuessed, func(f *forge) {
@@ -316,6 +316,7 @@ var forgeries = []forgery{
 		call.Groups, call.Nodes = []string{"c"}, record.NodesOf("c")
 	}},
 
+	{confirmed, func(f *forge) { f.call(record.Revoke, 200, "leaver").Outcome = record.Unknown }},
 	{notServed, func(f *forge) { f.call(record.Revoke, 200, "leaver"); f.call(record.Queue, 200.1, "").User = "leaver" }},
 	{backedUp, func(f *forge) { after := f.restore(); after.erase(next, 0); after.Calls = after.Calls[:1] }},
 	{backedUp, func(f *forge) { f.restore(); f.try("next").Sent = 106 }},

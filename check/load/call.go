@@ -18,7 +18,7 @@ func (p *player) call(who *person, call record.Call) record.Call {
 	}
 	ctx, cancel := context.WithTimeout(p.living, record.Duration(call.Patience))
 	defer cancel()
-	call.User, call.Outcome, call.Sent = who.client.User(), record.OK, record.Now()
+	call.User, call.Admin, call.Outcome, call.Sent = who.client.User(), who == p.admin, record.OK, record.Now()
 	switch call.Via {
 	case record.Go:
 		p.viaGo(ctx, who, &call)

@@ -16,7 +16,7 @@ func (p *player) keys() string { return filepath.Join(p.Out, "keys") }
 
 func (p *player) copyKeys() error {
 	errs := []error{os.Mkdir(p.keys(), 0o700)}
-	for _, name := range []string{"site.toml", "roster.toml", "authority.pem", "credential.pem"} {
+	for _, name := range []string{"site.toml", "roster.toml", "authority.pem", "credential.pem", "holders"} {
 		text, err := os.ReadFile(filepath.Join(p.Site, name))
 		errs = append(errs, err, os.WriteFile(filepath.Join(p.keys(), name), text, 0o600))
 	}

@@ -50,6 +50,8 @@ func RunAt(ctx context.Context, config Config, site string, busy *sync.WaitGroup
 	}
 	h.tasks.Wait()
 	h.finish()
+	h.convoy(lastConvoy)
+	h.finish()
 	done()
 	busy.Wait()
 	h.part()
@@ -149,15 +151,20 @@ func (h home) hoarder(dice *rand.Rand) {
 
 // convoys are like workflows of which no two fit side by side.
 func (h home) convoys(dice *rand.Rand) {
-	h.every(dice, 40, func(_ *rand.Rand, n int) {
-		for place := range 3 {
-			ask := &record.Ask{Limit: 2, Round: n, Place: place}
-			for _, site := range record.PartnersOf(h.name) {
-				ask.Pieces = append(ask.Pieces, h.piece(site, 25, record.Act{Seconds: 0.3}))
-			}
-			h.send("convoy", 10*n+place, ask)
+	h.every(dice, 40, func(_ *rand.Rand, n int) { h.convoy(n) })
+}
+
+// lastConvoy numbers the one that follows the faults, any of which may excuse the others' order.
+const lastConvoy = 1000
+
+func (h home) convoy(n int) {
+	for place := range 3 {
+		ask := &record.Ask{Limit: 2, Round: n, Place: place}
+		for _, site := range record.PartnersOf(h.name) {
+			ask.Pieces = append(ask.Pieces, h.piece(site, 25, record.Act{Seconds: 0.3}))
 		}
-	})
+		h.send("convoy", 10*n+place, ask)
+	}
 }
 
 // visits run a command in a job at a partner's site, and read its output.

@@ -8,6 +8,8 @@ type Call struct {
 	Via string `json:"via"`
 	// User is the name on the credential.
 	User string `json:"user"`
+	// Admin marks the admin's client, whose name may also be another's.
+	Admin bool `json:"admin,omitempty"`
 	// Alone names the one scheduler that a restore took back.
 	Alone string `json:"alone,omitempty"`
 	// Groups are the schedulers that must answer.

@@ -21,12 +21,20 @@ import (
 
 func isGuest(job *tuttiv1.Job) bool { return strings.HasPrefix(job.Spec.Comment, hosting.GuestComment) }
 
+// eachPair runs a test on each fixture that has partners.
+func eachPair(t *testing.T, test func(t *testing.T, path string)) {
+	t.Parallel()
+	for _, path := range []string{released, newest} {
+		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
+	}
+}
+
 // openPartners prepares both sites, and puts each one's new card in the other's data.
-func openPartners(t *testing.T, prepare func(t *testing.T, path, place string) *fixture) (_ context.Context, home, host *fixture) {
+func openPartners(t *testing.T, path string, prepare func(t *testing.T, path, place string) *fixture) (_ context.Context, home, host *fixture) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	home, host = prepare(t, newest, homeSite), prepare(t, newest, hostSite)
+	home, host = prepare(t, path, homeSite), prepare(t, path, hostSite)
 	for f, other := range map[*fixture]*fixture{home: host, host: home} {
 		c, row := must(client.Open(other.dir.Credential())), &rows.Partnership{}
 		parent, state := folder.Process(filepath.Join(string(f.dir), "processes", "parent-replica-1")), &rows.ReplicaState{}
@@ -37,8 +45,10 @@ func openPartners(t *testing.T, prepare func(t *testing.T, path, place string) *
 	return ctx, home, host
 }
 
-func TestPartnersOpenWhole(t *testing.T) {
-	ctx, home, host := openPartners(t, unpack)
+func TestPartnersOpenWhole(t *testing.T) { eachPair(t, checkPartnersOpen) }
+
+func checkPartnersOpen(t *testing.T, path string) {
+	ctx, home, host := openPartners(t, path, unpack)
 	offset := time.Until(host.Written)
 	host.start(ctx, t, offset)
 	home.start(ctx, t, offset)
@@ -49,8 +59,10 @@ func TestPartnersOpenWhole(t *testing.T) {
 	home.checkWaits(ctx, t)
 }
 
-func TestPartnersAreRestoredWhole(t *testing.T) {
-	ctx, home, host := openPartners(t, restore)
+func TestPartnersAreRestoredWhole(t *testing.T) { eachPair(t, checkPartnersRestore) }
+
+func checkPartnersRestore(t *testing.T, path string) {
+	ctx, home, host := openPartners(t, path, restore)
 	host.start(ctx, t, 0)
 	host.checkRestored(ctx, t)
 	host.run(t, "partner", "resume", homeSite)

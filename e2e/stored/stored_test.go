@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-const newest = "testdata/format-6.zip"
+const released, newest = "testdata/format-6.zip", "testdata/format-7.zip"
 
 func TestEveryFixtureOpensWhole(t *testing.T) {
 	t.Parallel()
@@ -338,7 +338,7 @@ func holdsValue(got, want any) bool {
 
 func TestTheReleasesBackupsAreRestoredWhole(t *testing.T) {
 	t.Parallel()
-	for _, path := range []string{"testdata/format-5-release.zip", newest} {
+	for _, path := range []string{"testdata/format-5-release.zip", released, newest} {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -414,7 +414,7 @@ func mayChoose(job *tuttiv1.Job) bool {
 }
 
 func TestARestoreIntoAnEmptyFolderNeedsAVouchedClock(t *testing.T) {
-	f, files := read(t, newest, ".")
+	f, files := read(t, released, ".")
 	if folder.ClockSynchronised() || time.Now().Before(f.Written) {
 		t.Skip("this machine's clock follows a time server, or is behind the backup's date")
 	}

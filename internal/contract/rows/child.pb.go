@@ -124,6 +124,8 @@ type ChildState struct {
 	EmptiedInVain int64 `protobuf:"varint,421,opt,name=emptied_in_vain,json=emptiedInVain,proto3" json:"emptied_in_vain,omitempty"`
 	// RestoredAlone says that the latest restore left the parent as it was.
 	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	// StageInsSaved says that the fleet has a row for every stage-in that may be running. Formats 1 to 6 had none.
+	StageInsSaved bool `protobuf:"varint,1200,opt,name=stage_ins_saved,json=stageInsSaved,proto3" json:"stage_ins_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *ChildState) GetEmptiedInVain() int64 {
 func (x *ChildState) GetRestoredAlone() bool {
 	if x != nil {
 		return x.RestoredAlone
+	}
+	return false
+}
+
+func (x *ChildState) GetStageInsSaved() bool {
+	if x != nil {
+		return x.StageInsSaved
 	}
 	return false
 }
@@ -1552,7 +1561,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x9b\x04\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xc4\x04\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1570,7 +1579,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\tlingering\x18\xb1\a \x03(\x05R\tlingering\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x03R\aemptied\x12'\n" +
 	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVain\x12&\n" +
-	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAloneB\v\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x12'\n" +
+	"\x0fstage_ins_saved\x18\xb0\t \x01(\bR\rstageInsSavedB\v\n" +
 	"\t_unranked\"n\n" +
 	"\n" +
 	"ChildClock\x12\x14\n" +

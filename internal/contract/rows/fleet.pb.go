@@ -145,6 +145,9 @@ type FleetRun struct {
 	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
 	// Waited is the uncharged node-seconds of those that were kept for the script, and freed with no word of its end.
 	Waited float64 `protobuf:"fixed64,400,opt,name=waited,proto3" json:"waited,omitempty"`
+	// Waiters counts those nodes. Waiters_paid is the node-seconds of the script's time that they were charged for, or had yet to join.
+	Waiters     int32   `protobuf:"varint,401,opt,name=waiters,proto3" json:"waiters,omitempty"`
+	WaitersPaid float64 `protobuf:"fixed64,402,opt,name=waiters_paid,json=waitersPaid,proto3" json:"waiters_paid,omitempty"`
 	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
 	Traceless bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
 	// TasksLostAt is when a share first said that it was lost with tasks still running.
@@ -482,6 +485,20 @@ func (x *FleetRun) GetGraces() float64 {
 func (x *FleetRun) GetWaited() float64 {
 	if x != nil {
 		return x.Waited
+	}
+	return 0
+}
+
+func (x *FleetRun) GetWaiters() int32 {
+	if x != nil {
+		return x.Waiters
+	}
+	return 0
+}
+
+func (x *FleetRun) GetWaitersPaid() float64 {
+	if x != nil {
+		return x.WaitersPaid
 	}
 	return 0
 }
@@ -855,7 +872,9 @@ type FleetShare struct {
 	// StagedOver is set on a lost share with the script, once a replacement may have staged in.
 	StagedOver bool `protobuf:"varint,223,opt,name=staged_over,json=stagedOver,proto3" json:"staged_over,omitempty"`
 	// Frozen is how long it is known to have been frozen, if its run outlives nodes.
-	Frozen        int64 `protobuf:"varint,222,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen int64 `protobuf:"varint,222,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// InTouch is set while its loss awaits the looks for a receipt. It is how long it ran before its agent was lost.
+	InTouch       *int64 `protobuf:"varint,1130,opt,name=in_touch,json=inTouch,proto3,oneof" json:"in_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1094,13 @@ func (x *FleetShare) GetStagedOver() bool {
 func (x *FleetShare) GetFrozen() int64 {
 	if x != nil {
 		return x.Frozen
+	}
+	return 0
+}
+
+func (x *FleetShare) GetInTouch() int64 {
+	if x != nil && x.InTouch != nil {
+		return *x.InTouch
 	}
 	return 0
 }
@@ -1454,7 +1480,9 @@ type FleetVacancy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  int32                  `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Due is when the run stops waiting.
-	Due           int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	// Restored is set from a restore until the first leader after it.
+	Restored      bool `protobuf:"varint,1300,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,6 +1529,13 @@ func (x *FleetVacancy) GetDue() int64 {
 		return x.Due
 	}
 	return 0
+}
+
+func (x *FleetVacancy) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // FleetRecruit is what sets a share apart from those with which its run started.
@@ -1600,7 +1635,11 @@ type FleetStaging struct {
 	// Nodes has the last to be given each number. Only those may be running the command.
 	Nodes []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Tidying is only in a row with no berth. It has the nodes that may be running the job's epilog.
-	Tidying       []int32 `protobuf:"varint,1100,rep,packed,name=tidying,proto3" json:"tidying,omitempty"`
+	Tidying []int32 `protobuf:"varint,1100,rep,packed,name=tidying,proto3" json:"tidying,omitempty"`
+	// UnplacedLimit is only in a row of its own. It is that of a stage-in of formats 1 to 6, which may be on any node.
+	UnplacedLimit int64 `protobuf:"varint,1200,opt,name=unplaced_limit,json=unplacedLimit,proto3" json:"unplaced_limit,omitempty"`
+	// Layouts is how many the cluster had while that could begin.
+	Layouts       int32 `protobuf:"varint,1300,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,12 +1702,26 @@ func (x *FleetStaging) GetTidying() []int32 {
 	return nil
 }
 
+func (x *FleetStaging) GetUnplacedLimit() int64 {
+	if x != nil {
+		return x.UnplacedLimit
+	}
+	return 0
+}
+
+func (x *FleetStaging) GetLayouts() int32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return 0
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa0\x0e\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xdf\x0e\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1714,7 +1767,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
 	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
 	"\x06graces\x18h \x01(\x01R\x06graces\x12\x17\n" +
-	"\x06waited\x18\x90\x03 \x01(\x01R\x06waited\x12\x1c\n" +
+	"\x06waited\x18\x90\x03 \x01(\x01R\x06waited\x12\x19\n" +
+	"\awaiters\x18\x91\x03 \x01(\x05R\awaiters\x12\"\n" +
+	"\fwaiters_paid\x18\x92\x03 \x01(\x01R\vwaitersPaid\x12\x1c\n" +
 	"\ttraceless\x18i \x01(\bR\ttraceless\x12\"\n" +
 	"\rtasks_lost_at\x18j \x01(\x03R\vtasksLostAt\x12#\n" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +
@@ -1746,7 +1801,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa8\x06\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xd6\x06\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1776,7 +1831,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\x12 \n" +
 	"\vstaged_over\x18\xdf\x01 \x01(\bR\n" +
 	"stagedOver\x12\x17\n" +
-	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\"\xb0\x01\n" +
+	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\x12\x1f\n" +
+	"\bin_touch\x18\xea\b \x01(\x03H\x00R\ainTouch\x88\x01\x01B\v\n" +
+	"\t_in_touch\"\xb0\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1807,10 +1864,12 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
 	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
 	"\acalling\x18\x06 \x01(\bR\acalling\x12\x16\n" +
-	"\x06script\x18\a \x01(\x05R\x06script\"4\n" +
+	"\x06script\x18\a \x01(\x05R\x06script\"Q\n" +
 	"\fFleetVacancy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x10\n" +
-	"\x03due\x18\x02 \x01(\x03R\x03due\"\xb4\x01\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x1b\n" +
+	"\brestored\x18\x94\n" +
+	" \x01(\bR\brestored\"\xb4\x01\n" +
 	"\fFleetRecruit\x12\x1f\n" +
 	"\breplaces\x18\x01 \x01(\x05H\x00R\breplaces\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1818,12 +1877,15 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\asignals\x18\x04 \x01(\rR\asignals\x12\x17\n" +
 	"\x06frozen\x18\xcc\b \x01(\x03R\x06frozen\x12\x1b\n" +
 	"\bregained\x18\xcd\b \x01(\x03R\bregainedB\v\n" +
-	"\t_replaces\"g\n" +
+	"\t_replaces\"\xaa\x01\n" +
 	"\fFleetStaging\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x19\n" +
-	"\atidying\x18\xcc\b \x03(\x05R\atidying*Z\n" +
+	"\atidying\x18\xcc\b \x03(\x05R\atidying\x12&\n" +
+	"\x0eunplaced_limit\x18\xb0\t \x01(\x03R\runplacedLimit\x12\x19\n" +
+	"\alayouts\x18\x94\n" +
+	" \x01(\x05R\alayouts*Z\n" +
 	"\n" +
 	"FleetLeave\x12\x1b\n" +
 	"\x17FLEET_LEAVE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -1905,6 +1967,7 @@ func file_tutti_rows_fleet_proto_init() {
 	if File_tutti_rows_fleet_proto != nil {
 		return
 	}
+	file_tutti_rows_fleet_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tutti_rows_fleet_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -107,7 +107,9 @@ type Ticket struct {
 	KeepWaiting bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	Recall      *Recall               `protobuf:"bytes,280,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Forfeited adds up the percentages of its limit that the job has lost by being preempted.
-	Forfeited     uint32 `protobuf:"varint,420,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	Forfeited uint32 `protobuf:"varint,420,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	// Detached is set for a task whose own dependencies have replaced its array's.
+	Detached      bool `protobuf:"varint,242,opt,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Ticket) GetForfeited() uint32 {
 		return x.Forfeited
 	}
 	return 0
+}
+
+func (x *Ticket) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -392,7 +401,9 @@ type LobbyArray struct {
 	User   string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
 	Weight int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Name is its spec's. Formats 1 to 6 lack it.
-	Name          *string `protobuf:"bytes,23,opt,name=name,proto3,oneof" json:"name,omitempty"`
+	Name *string `protobuf:"bytes,23,opt,name=name,proto3,oneof" json:"name,omitempty"`
+	// Overtaken says that a restore has found a task running in spite of after, so that one which fails cancels nothing.
+	Overtaken     bool `protobuf:"varint,1300,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +508,13 @@ func (x *LobbyArray) GetName() string {
 	return ""
 }
 
+func (x *LobbyArray) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // Chore is something to do to every task of an array.
 type Chore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +523,9 @@ type Chore struct {
 	Done   int32   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	Change *Change `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Reason is that of a cancellation.
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// ForDependency is set for a cancellation that the array's dependencies caused, which spares detached tasks.
+	ForDependency bool `protobuf:"varint,5,opt,name=for_dependency,json=forDependency,proto3" json:"for_dependency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +586,13 @@ func (x *Chore) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Chore) GetForDependency() bool {
+	if x != nil {
+		return x.ForDependency
+	}
+	return false
 }
 
 // Change is an update that has been allowed.
@@ -976,7 +1003,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xea\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x87\x04\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -991,7 +1018,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
 	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\x12+\n" +
 	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
-	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\"o\n" +
+	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\x12\x1b\n" +
+	"\bdetached\x18\xf2\x01 \x01(\bR\bdetached\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
@@ -1000,7 +1028,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\x12\x12\n" +
-	"\x04dead\x18\x03 \x03(\x05R\x04dead\"\xb8\x02\n" +
+	"\x04dead\x18\x03 \x03(\x05R\x04dead\"\xd7\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1012,13 +1040,16 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12\x12\n" +
 	"\x04user\x18\x15 \x01(\tR\x04user\x12\x16\n" +
 	"\x06weight\x18\x16 \x01(\x03R\x06weight\x12\x17\n" +
-	"\x04name\x18\x17 \x01(\tH\x00R\x04name\x88\x01\x01B\a\n" +
-	"\x05_name\"\xed\x01\n" +
+	"\x04name\x18\x17 \x01(\tH\x00R\x04name\x88\x01\x01\x12\x1d\n" +
+	"\tovertaken\x18\x94\n" +
+	" \x01(\bR\tovertakenB\a\n" +
+	"\x05_name\"\x94\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +
 	"\x06change\x18\x03 \x01(\v2\x12.tutti.rows.ChangeR\x06change\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"`\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12%\n" +
+	"\x0efor_dependency\x18\x05 \x01(\bR\rforDependency\"`\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +

@@ -49,6 +49,19 @@ type ClassRoster struct {
 	Each  string `toml:"each"`
 }
 
+// Slices returns, for each node, how many its machine was when the node was last in use.
+func (r ClusterRoster) Slices() map[string]int {
+	counts := map[string]int{}
+	for _, class := range r.Classes {
+		names, _ := hostlist.Expand(class.Nodes) // A class may have none.
+		count := max(1, parseClass(class.Each).Slices)
+		for _, name := range names {
+			counts[name] = count
+		}
+	}
+	return counts
+}
+
 // Roster returns the site's numbers as they stand.
 func (s *Site) Roster() Roster {
 	r := Roster{FirstHalfLife: s.FirstHalfLife}

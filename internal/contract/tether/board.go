@@ -2,6 +2,7 @@ package tether
 
 import (
 	"bufio"
+	"context"
 	"net"
 	"sync"
 	"time"
@@ -66,6 +67,21 @@ func (b *Board) Serve(c *Call) {
 	if other = b.otherOf(c); other != nil {
 		Relay(other.Conn, c)
 	}
+}
+
+// TurnAway serves a call from abroad whose other end will not come. The board plays that end, and closes with nothing said.
+func (b *Board) TurnAway(c *Call) {
+	dial := Dialer(func(context.Context) (net.Conn, error) {
+		own, served := net.Pipe()
+		go b.Serve(&Call{Token: c.Token, Side: !c.Side, Caller: c.Caller, Conn: served, In: bufio.NewReader(served)})
+		return own, nil
+	})
+	go func() {
+		if conn, err := Abroad(context.Background(), []Dialer{dial}); err == nil {
+			conn.Close()
+		}
+	}()
+	b.Serve(c)
 }
 
 // Relay copies what a call says. It has a patience of its own, since both ends may vanish.

@@ -801,7 +801,9 @@ type DismissNodes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// ExitCode is that of the script which last used them, for their epilogs.
-	ExitCode      int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	ExitCode int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Halt only stops their stage-ins. Those that owe an epilog are then used, and wait for further word.
+	Halt          bool `protobuf:"varint,3,opt,name=halt,proto3" json:"halt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +850,13 @@ func (x *DismissNodes) GetExitCode() int32 {
 		return x.ExitCode
 	}
 	return 0
+}
+
+func (x *DismissNodes) GetHalt() bool {
+	if x != nil {
+		return x.Halt
+	}
+	return false
 }
 
 // NodeSteps is some nodes that are at one step.
@@ -3714,6 +3723,8 @@ type ShareState_Origin struct {
 	Lost          []uint64 `protobuf:"fixed64,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	Number        int32    `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
 	Array         uint64   `protobuf:"varint,12,opt,name=array,proto3" json:"array,omitempty"`
+	Account       string   `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
+	User          string   `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3825,6 +3836,20 @@ func (x *ShareState_Origin) GetArray() uint64 {
 	return 0
 }
 
+func (x *ShareState_Origin) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ShareState_Origin) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -3872,10 +3897,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"A\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"U\n" +
 	"\fDismissNodes\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xce\x02\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x12\n" +
+	"\x04halt\x18\x03 \x01(\bR\x04halt\"\xce\x02\n" +
 	"\tNodeSteps\x12$\n" +
 	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x1d\n" +
 	"\tunstarted\x18\xcd\b \x01(\bR\tunstarted\x12\x1c\n" +
@@ -4064,7 +4090,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xaf\r\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xdd\r\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4115,7 +4141,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xb5\x02\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xe3\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
@@ -4128,7 +4154,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04lost\x18\n" +
 	" \x03(\x06R\x04lost\x12\x16\n" +
 	"\x06number\x18\v \x01(\x05R\x06number\x12\x14\n" +
-	"\x05array\x18\f \x01(\x04R\x05arrayJ\x04\b\t\x10\n" +
+	"\x05array\x18\f \x01(\x04R\x05array\x12\x18\n" +
+	"\aaccount\x18\r \x01(\tR\aaccount\x12\x12\n" +
+	"\x04user\x18\x0e \x01(\tR\x04userJ\x04\b\t\x10\n" +
 	"\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +

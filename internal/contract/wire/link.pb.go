@@ -4916,12 +4916,15 @@ func (x *JobNews_Probe) GetEnds() []*JobNews_End {
 
 // Naming asks a scheduler which of another's jobs its unfinished ones name in their dependencies, and comes back with those.
 type JobNews_Naming struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            int32                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
-	Answered      bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
-	Jobs          []uint64               `protobuf:"varint,5,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       int32                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Token    uint64                 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
+	Answered bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
+	Jobs     []uint64               `protobuf:"varint,5,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// Restored asks instead for the dependencies that they no longer wait for, which come back in met.
+	Restored      bool                  `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
+	Met           []*tuttiv1.Dependency `protobuf:"bytes,7,rep,name=met,proto3" json:"met,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4987,6 +4990,20 @@ func (x *JobNews_Naming) GetAnswered() bool {
 func (x *JobNews_Naming) GetJobs() []uint64 {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *JobNews_Naming) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *JobNews_Naming) GetMet() []*tuttiv1.Dependency {
+	if x != nil {
+		return x.Met
 	}
 	return nil
 }
@@ -5258,7 +5275,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x90\b\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xd5\b\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -5285,13 +5302,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
-	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\a\x1ar\n" +
+	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\a\x1a\xb6\x01\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x05R\x02to\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04jobs\x18\x05 \x03(\x04R\x04jobs\x1ab\n" +
+	"\x04jobs\x18\x05 \x03(\x04R\x04jobs\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\bR\brestored\x12&\n" +
+	"\x03met\x18\a \x03(\v2\x14.tutti.v1.DependencyR\x03met\x1ab\n" +
 	"\x06Cancel\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x05R\x02to\x12\x12\n" +
@@ -5612,6 +5631,7 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Place)(nil),               // 65: tutti.wire.Place
 	(*tuttiv1.Reservation)(nil), // 66: tutti.v1.Reservation
 	(tuttiv1.State)(0),          // 67: tutti.v1.State
+	(*tuttiv1.Dependency)(nil),  // 68: tutti.v1.Dependency
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5698,11 +5718,12 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	50, // 81: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
 	67, // 82: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
 	52, // 83: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	68, // 84: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

@@ -268,6 +268,8 @@ type Task struct {
 	FarNodes int32 `protobuf:"varint,746,opt,name=far_nodes,json=farNodes,proto3" json:"far_nodes,omitempty"`
 	// Longest is the longest limit of any of its pieces, with its grace, if it spans sites.
 	Longest int64 `protobuf:"varint,5400,opt,name=longest,proto3" json:"longest,omitempty"`
+	// Feeds says that it spans sites, and that a service may be stopped for its end.
+	Feeds bool `protobuf:"varint,6100,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// Booked marks a booking, which may not ask for its own requeue.
 	Booked bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
 	// PiecesAbroad are its workflow's at other sites, with empty scripts. A part's first task has them, for a parent that is restored.
@@ -572,6 +574,13 @@ func (x *Task) GetLongest() int64 {
 		return x.Longest
 	}
 	return 0
+}
+
+func (x *Task) GetFeeds() bool {
+	if x != nil {
+		return x.Feeds
+	}
+	return false
 }
 
 func (x *Task) GetBooked() bool {
@@ -1661,7 +1670,8 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xee\t\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x85\n" +
+	"\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1704,7 +1714,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
 	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodes\x12\x1c\n" +
 	"\tfar_nodes\x18\xea\x05 \x01(\x05R\bfarNodes\x12\x19\n" +
-	"\alongest\x18\x98* \x01(\x03R\alongest\x12\x17\n" +
+	"\alongest\x18\x98* \x01(\x03R\alongest\x12\x15\n" +
+	"\x05feeds\x18\xd4/ \x01(\bR\x05feeds\x12\x17\n" +
 	"\x06booked\x18\xc2\x03 \x01(\bR\x06booked\x125\n" +
 	"\rpieces_abroad\x18\xbc\x05 \x03(\v2\x0f.tutti.v1.PieceR\fpiecesAbroad\x12\"\n" +
 	"\fkeep_waiting\x18\xb1\a \x01(\bR\vkeepWaitingB\x06\n" +

@@ -40,8 +40,10 @@ type printer struct {
 	latest *tuttiv1.Summary
 	// requeued is the last job whose files had to be worked out, if there is one.
 	requeued uint64
-	read     func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
-	buffer   [step.LargestRead]byte
+	// leftOut names a guest's file of such a job, which only its host could find.
+	leftOut error
+	read    func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
+	buffer  [step.LargestRead]byte
 }
 
 type file struct {
@@ -101,7 +103,10 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	pieces := job.Spec.GetPieces()
 	for i, piece := range pieces {
-		if !writes(i, piece) || jobspec.Remote(piece) || p.Piece >= 0 && p.Piece != i {
+		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
+			continue
+		} else if jobspec.Remote(piece) {
+			p.leftOut = fmt.Errorf("what job %d last wrote on %s can be read only at that site", job.Summary.Id, piece.Cluster)
 			continue
 		}
 		add := func(name string, to io.Writer) {
@@ -246,8 +251,8 @@ func (p *printer) trouble() error {
 		return fmt.Errorf("%w; nor could %d more files be read", unread[0].err, len(unread)-1)
 	case len(unread) == 1:
 		return unread[0].err
-	case len(p.byPath) > 0:
-		return nil
+	case len(p.byPath) > 0, p.leftOut != nil:
+		return p.leftOut
 	case p.requeued != 0:
 		return fmt.Errorf("job %d has not run since it was requeued, and the files of its earlier run were not found", p.requeued)
 	case p.latest == nil || queued(p.latest):

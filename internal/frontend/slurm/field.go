@@ -46,6 +46,7 @@ const (
 	needsPaths
 	needsAfter
 	needsJob
+	needsRuns
 )
 
 func word[T any](keys, header string, traits trait, text func(*T) string) field[T] {

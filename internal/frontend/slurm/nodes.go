@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/site"
+	"tutti/internal/frontend/sbatch"
 	"tutti/internal/text/hostlist"
 )
 
@@ -131,8 +132,8 @@ func (c *command) partitions(ctx context.Context, s *scope) ([]node, map[string]
 // longestLimits returns the longest time limit of each of some clusters.
 func longestLimits(ctx context.Context, c *client.Client, clusters []string) ([]float64, error) {
 	limits, err := client.Each(ctx, c, clusters, func(ctx context.Context, cluster string) ([]float64, error) {
-		status, err := c.Status(ctx, cluster)
-		return []float64{status.GetMaxLimit()}, err
+		described, err := sbatch.Live(ctx, c).Describe(cluster)
+		return []float64{described.MaxLimit.Seconds()}, err
 	})
 	if err != nil {
 		return nil, err

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/apitest"
 )
 
 func TestAListingGoesOnWhileAnswersCome(t *testing.T) {
@@ -20,5 +23,18 @@ func TestAListingGoesOnWhileAnswersCome(t *testing.T) {
 	})
 	if _, said, code := r.run("sacct"); code != 0 {
 		t.Errorf("it said %q", said)
+	}
+}
+
+func TestOneSchedulersLateAnswerDoesNotPutOffAnothersFailure(t *testing.T) {
+	r, began := newRig(t), time.Now()
+	r.refuse = func(call apitest.Call) error {
+		if _, lists := call.Request.(*tuttiv1.ListRequest); lists && (call.Group == core.ParentGroup || time.Since(began) < patience-2*time.Second) {
+			return connect.NewError(connect.CodeUnavailable, "it is out of reach")
+		}
+		return nil
+	}
+	if _, said, code := r.run("squeue"); code == 0 || time.Since(began) > patience+5*time.Second {
+		t.Errorf("after %v it ended with %d, and said %q", time.Since(began), code, said)
 	}
 }

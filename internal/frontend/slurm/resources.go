@@ -49,7 +49,7 @@ func countResources(rows []*row, nodes []node) {
 	}
 	for _, r := range rows {
 		switch {
-		case r.saved():
+		case r.saved(), r.own(r.Cpus) > 0:
 			r.has = resources{r.own(r.Cpus), r.own(r.Gpus)}
 		case r.hosts() == "":
 			r.has = resources{cpus: r.size * cmp.Or(fewestCPUs(kinds[r.cluster], r.request()), least[r.cluster], r.askedCPUs())}

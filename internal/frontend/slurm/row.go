@@ -33,6 +33,8 @@ type row struct {
 	oneRun, superseded bool
 	// used is that run's part of the node-seconds, if it is known.
 	used *float64
+	// eachRun has a row for each of a finished job's runs, if a field needs them.
+	eachRun []*row
 }
 
 // A state is one of Slurm's, in full and in short.

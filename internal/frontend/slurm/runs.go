@@ -50,6 +50,32 @@ func (c *command) histories(ctx context.Context, rows []*row) (map[uint64][]*tut
 	return found, all.Wait()
 }
 
+// addRuns finds the runs of the finished jobs that have one row for them all.
+func (c *command) addRuns(ctx context.Context, rows []*row, needs trait) error {
+	if needs&needsRuns == 0 {
+		return nil
+	}
+	rows = slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.oneRun || !r.saved() })
+	histories, err := c.histories(ctx, rows)
+	for _, r := range rows {
+		if history := histories[r.Id]; history != nil {
+			r.eachRun = r.runs(history)
+		}
+	}
+	return err
+}
+
+// cpuTime counts each run at its own CPUs, or at the last one's if it saved none.
+func (r *row) cpuTime() (sum float64) {
+	if r.eachRun == nil {
+		return r.charged() * float64(r.has.cpus)
+	}
+	for _, run := range r.eachRun {
+		sum += run.charged() * float64(cmp.Or(run.own(run.Cpus), r.has.cpus))
+	}
+	return sum
+}
+
 func earlierRunsIn(history []*tuttiv1.Event) (n int) {
 	running := false
 	for _, event := range history {

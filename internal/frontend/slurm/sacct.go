@@ -87,7 +87,7 @@ func (c *command) sacct(ctx context.Context) error {
 		if !*unfolded {
 			rows = folded(rows)
 		}
-		if err := c.complete(ctx, rows, l.traits()); err != nil {
+		if err := cmp.Or(c.complete(ctx, rows, l.traits()), c.addRuns(ctx, rows, l.traits())); err != nil {
 			return err
 		}
 		// Ids rise with time only within a scheduler.
@@ -183,7 +183,6 @@ func accountingFields(unit string) fields[row] {
 		}
 		return n
 	}
-	cpuTime := func(r *row) float64 { return r.charged() * float64(r.has.cpus) }
 	all := fields[row]{
 		word("JobID", "", whole|identifying, (*row).label).wide(-12),
 		count("JobIDRaw", "", identifying, func(r *row) int { return int(r.number()) }).wide(-12),
@@ -225,8 +224,8 @@ func accountingFields(unit string) fields[row] {
 		measure("End", "", 0, (*row).ended, moment).wide(19),
 		measure("Elapsed", "", whole, (*row).elapsed, fully),
 		measure("ElapsedRaw", "", whole, (*row).elapsed, integer),
-		byCPUs(measure("CPUTime", "", whole|needsCPUs, cpuTime, fully)),
-		byCPUs(measure("CPUTimeRAW", "", whole|needsCPUs, cpuTime, integer)),
+		byCPUs(measure("CPUTime", "", whole|needsCPUs|needsRuns, (*row).cpuTime, fully)),
+		byCPUs(measure("CPUTimeRAW", "", whole|needsCPUs|needsRuns, (*row).cpuTime, integer)),
 		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.limit() }, fully),
 		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.limit() / 60) }, integer),
 	}

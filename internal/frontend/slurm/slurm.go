@@ -137,5 +137,5 @@ func (c *command) connected(ctx context.Context, ask func(context.Context) error
 	}
 	ctx, clock, stop := timed(ctx)
 	defer stop()
-	return ask(client.OnAnswer(ctx, func() { clock.Reset(patience) }))
+	return ask(client.OnAnswer(ctx, patience, func() { clock.Reset(patience) }))
 }

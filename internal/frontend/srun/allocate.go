@@ -108,6 +108,12 @@ func (s *Solo) take(flag *pflag.Flag, value string) (err error) {
 		return ErrVersion
 	case "pty":
 		s.Terminal = true
+	case "export": // A job at a partner's has none of the caller's variables for the step to find.
+		for _, name := range sbatch.SplitExport(value) {
+			if own, set := os.LookupEnv(name); set && !speaksOfAJob(name+"=") {
+				s.Env = append(s.Env, name+"="+own)
+			}
+		}
 	case "immediate":
 		s.Patience, err = sbatch.ParsePatience(value)
 	}

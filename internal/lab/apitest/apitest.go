@@ -115,7 +115,7 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{}, "Update": &tuttiv1.UpdateRequest{},
 		"History": &tuttiv1.HistoryRequest{}, "Nodes": &tuttiv1.NodesRequest{}, "Drain": &tuttiv1.DrainRequest{},
 		"Maintain": &tuttiv1.MaintainRequest{}, "Reserve": &tuttiv1.ReserveRequest{}, "Details": &tuttiv1.DetailsRequest{}, "Signal": &tuttiv1.SignalRequest{},
-		"Change": &tuttiv1.ChangeRequest{}, "Usage": &tuttiv1.UsageRequest{},
+		"Change": &tuttiv1.ChangeRequest{}, "Usage": &tuttiv1.UsageRequest{}, "Partners": &tuttiv1.PartnersRequest{}, "Visit": &tuttiv1.VisitRequest{},
 	}
 	server := connect.NewServer()
 	for method, empty := range requests {

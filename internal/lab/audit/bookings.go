@@ -25,10 +25,11 @@ func (h *history) granted(j *job) bool {
 // takenBeforeAnswer reports whether a booking lost a hold as a drain, or a window in its time, came to that cluster, and was then refused.
 func (h *history) takenBeforeAnswer(j *job) bool {
 	return j.submit.Answer == record.Refused && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
-		released := or(hold.Released, never)
+		released, margin := or(hold.Released, never), h.margins[hold.Cluster]
+		from, until := *j.submit.Begin-armAhead-lag, *j.submit.Begin+window+j.submit.Limit+cleanUp
+		from, until = min(from, max(hold.From, from-margin)), max(until, min(hold.Until, until+margin)) // Its lead and tail need the nodes too.
 		return released <= j.submit.Replied+blur && slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
-			return cameTo(u, released-blur, min(released+blur, j.submit.Replied), []string{hold.Cluster}) &&
-				!misses(u, *j.submit.Begin-armAhead-lag, *j.submit.Begin+window+j.submit.Limit+cleanUp)
+			return cameTo(u, released-blur, min(released+blur, j.submit.Replied), []string{hold.Cluster}) && !misses(u, from, until)
 		})
 	})
 }

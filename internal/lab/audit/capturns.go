@@ -61,9 +61,6 @@ func (h *history) checkTurnsUnderCaps(v *Verdict) (judged int) {
 	})
 	for _, low := range plain {
 		now := low.turn()
-		if h.faults.during(-never, now+lag, down|cut|silent|nodeLost, nil) {
-			continue
-		}
 		// A job that begins later holds back only those that come after it.
 		if now == never || slices.ContainsFunc(capped, func(j *job) bool { return j.sent() < now && or(j.submit.Begin, -never) > now }) {
 			continue
@@ -71,7 +68,7 @@ func (h *history) checkTurnsUnderCaps(v *Verdict) (judged int) {
 		for _, high := range plain {
 			waits := h.ungated(high) < now-lag && min(high.turn(), high.cancelSent(), high.mayFail, high.lastStart(), h.closed) > now+lag
 			if !waits || !maps.Equal(high.submit.Caps, low.submit.Caps) || high.longest()+high.extraGrace() > low.longest()+low.extraGrace() ||
-				fmt.Sprint(high.submit.Pieces) != fmt.Sprint(low.submit.Pieces) {
+				fmt.Sprint(high.submit.Pieces) != fmt.Sprint(low.submit.Pieces) || h.maybeSent(high, now) {
 				continue
 			}
 			judged++

@@ -37,7 +37,15 @@ func TestUsersTakeTurnsUnderACapByFairShare(t *testing.T) {
 		"as it is":             {true, func(draft) {}},
 		"she has more shares":  {false, func(d draft) { d.submit("low").Shares = 100 }},
 		"she has the priority": {false, func(d draft) { d.submit("low").Priority = 1 }},
-		"his is longer":        {false, func(d draft) { d.submit("high").Limit = 2000 }},
+		"he has the priority, long after an outage": {true, func(d draft) {
+			d.submit("high").Priority = 1
+			d.Faults = []record.Fault{{At: 100, For: 10, Fault: trace.Kill, Target: "a", Who: trace.AllReplicas}}
+		}},
+		"an outage may have lost his start": {false, func(d draft) {
+			d.submit("high").Priority = 1
+			d.Faults = []record.Fault{{At: 990, For: 10, Fault: trace.Kill, Target: "a", Who: trace.AllReplicas}}
+		}},
+		"his is longer": {false, func(d draft) { d.submit("high").Limit = 2000 }},
 	}.check(t, byAge, `"high" had the turn`)
 }
 

@@ -86,13 +86,28 @@ func (h *history) finalsRead() (from, until float64) {
 	return h.Stop.At, h.closed
 }
 
-// checkCancel allows for a start that was on its way when the cancel came.
+// lastCancelSent returns when the last cancel that was acknowledged was sent.
+func (j *job) lastCancelSent() float64 {
+	last := -never
+	for _, c := range j.cancels {
+		if c.Answer == record.OK {
+			last = max(last, or(c.Sent, c.Due))
+		}
+	}
+	return last
+}
+
+// checkCancel allows for a start that was on its way when the cancel came. One that a restore lost stands until a person releases the job.
 func (h *history) checkCancel(v *Verdict, j *job) {
 	at := j.cancelled()
-	if from, _ := h.finalsRead(); at < from && (j.final == record.Pending || j.final == record.Promised) {
+	lost := h.takenBack(j, j.lastCancelSent(), at)
+	if from, _ := h.finalsRead(); at < from && !j.releasedIn(lost, from) && (j.final == record.Pending || j.final == record.Promised) {
 		v.blame(j, "was cancelled at %v, but is %q at the end", moment(at), j.final)
 	}
 	for _, a := range j.attempts {
+		if j.releasedIn(lost, a.firstStart) {
+			return
+		}
 		if a.firstStart > at+lag && a.firstStart > h.faults.on(a.runs...).deadline(at, lag, down|cut|silent, j.groups()) {
 			v.blame(j, "was cancelled at %v, but started at %v", moment(at), moment(a.firstStart))
 		} else if slices.ContainsFunc(a.runs, func(run *record.Run) bool { return h.outlives(j, run, at) }) {

@@ -44,7 +44,7 @@ func (h *history) checkNamed(v *Verdict, j *job, expired map[*job]float64) {
 	if !j.acknowledged() || j.submit.Singleton != "" || len(j.attempts) == 0 {
 		return
 	}
-	until := min(j.attempts[0].firstStart, j.cancelSent(), h.parentForgot(j.ownScheduler()[0], j.sent(), j.submit.Replied))
+	until := min(j.attempts[0].firstStart, j.cancelSent())
 	for _, u := range j.updates {
 		if u.After != nil || u.Settle != "" {
 			until = min(until, u.Sent)
@@ -52,9 +52,18 @@ func (h *history) checkNamed(v *Verdict, j *job, expired map[*job]float64) {
 	}
 	for _, id := range j.submit.After() {
 		for _, named := range append(slices.Clip(h.arrays[id]), h.byID[id]) {
-			if at, gone := expired[named]; gone && j.submit.Replied < at && at < until {
+			byOwnID := named == h.byID[id] && !slices.Contains(j.submit.AfterCorr, id)
+			if at, gone := expired[named]; gone && j.submit.Replied < at && at < until && (byOwnID || at < h.leftItsArray(named)) {
 				v.blame(named, "expired at %v, while %q named it", moment(at), j.id)
 			}
 		}
 	}
+}
+
+// leftItsArray returns when a restored parent lost a task's array, or never. It rebuilds the task as a job of no array.
+func (h *history) leftItsArray(task *job) float64 {
+	if !task.workflow || task.submit.Array == "" {
+		return never
+	}
+	return h.parentForgot(task.parents()[0], task.sent(), task.submit.Replied)
 }

@@ -39,7 +39,7 @@ func (h *history) link(j *job, linked map[*job]bool) {
 		return
 	}
 	linked[j] = true
-	for _, w := range slices.Concat(j.waits()...) {
+	for _, w := range j.waits() {
 		for _, id := range w.After() {
 			before, known := h.standsFor(id), -never
 			for _, other := range before {

@@ -34,9 +34,15 @@ func (c call) String() string {
 // In the model, each answer is true for one unbroken stretch of time. So of the
 // calls with one verb and answer, the first to return and the last to be sent
 // imply the rest. Leaving those out keeps the search small under a status storm.
-func (h *history) calls(j *job) []call {
+func (h *history) calls(j *job) []call { return h.callsAmong(j, func(call) bool { return true }) }
+
+// callsAmong is calls for a life that has only some of them.
+func (h *history) callsAmong(j *job, belongs func(call) bool) []call {
 	var pairs [][2]call
 	add := func(c call) {
+		if !belongs(c) {
+			return
+		}
 		if c.answer == record.Unknown {
 			c.replied = never
 		}
@@ -105,7 +111,21 @@ func (l life) step(c call, requeues bool) (life, bool) {
 	return l, l.cancelled || c.answer != record.Cancelled
 }
 
+// linearizable judges a job that a restore took back as two lives: one up to the loss, and one without the calls that were lost.
 func (h *history) linearizable(j *job, calls []call) bool {
+	if h.fitsOneLife(j, calls) { // A backup may have been slow enough to have them all.
+		return true
+	}
+	lost := never
+	kept := h.callsAmong(j, func(c call) bool {
+		at := h.takenBack(j, c.sent, c.replied)
+		lost = min(lost, at)
+		return c.verb == submit || at == never
+	})
+	return h.fitsOneLife(j, kept) && h.fitsOneLife(j, h.callsAmong(j, func(c call) bool { return c.sent <= lost }))
+}
+
+func (h *history) fitsOneLife(j *job, calls []call) bool {
 	requeues := h.faults.during(j.submit.Due-cleanUp, never, down|cut|silent|nodeLost, j.groups()) ||
 		slices.ContainsFunc(j.attempts, func(a *attempt) bool {
 			return a.has(record.NodeFailure, record.KilledAlone, record.Preempted) || j.recalled(a)

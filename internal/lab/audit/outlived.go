@@ -243,24 +243,22 @@ func (j *job) passed(run *record.Run) float64 {
 	return run.Start - j.attempt(run.Attempt).lastStart
 }
 
-// standingBy bounds the nodes that a cluster keeps idle at some time, for running jobs that replace their lost ones.
-func (h *history) standingBy(line *timeline, now float64) int {
+// standingBy counts the nodes that docs/outliving.md lets a cluster keep idle at some time, for running jobs that replace their lost ones.
+// A kind keeps them only for such jobs' nodes of that kind.
+func (h *history) standingBy(line *timeline, now float64) (idle int) {
 	const among, from, each, together, share = 64, 8, 512, 4, 25
-	nodes, large, most := 0, 0, 0
-	for _, kind := range h.kinds[line.cluster] {
-		if kind.Nodes >= among {
-			large, most = large+1, most+min(together, int(kind.Nodes)/share)
-		}
-	}
+	var nodes []string
 	for _, s := range line.runs.at(now) {
 		if t := s.item; t.job.onNodeLoss(t.Run) == trace.Replace {
-			nodes += nodesOf(t.Run)
+			nodes = append(nodes, expand(t.Nodes)...)
 		}
 	}
-	if large == 0 {
-		return 0
+	for kind, used := range h.byKind(line.cluster, nodes) {
+		if size := int(h.kinds[line.cluster][kind].Nodes); size >= among && used >= from {
+			idle += max(min(used/from, together, size/share), 1+used/each)
+		}
 	}
-	return min(nodes/from, most+max(0, 1+nodes/each-together))
+	return idle
 }
 
 // dropped reports whether a run's piece may have gone on without it by some time.

@@ -50,11 +50,28 @@ func (h *history) attemptsKnownAt(j, dependent *job, at float64) []*attempt {
 		if together && h.forgot(j.ownScheduler()[0], last, at-lag) {
 			continue
 		}
-		if last.completed() && h.forgot(j.ownScheduler()[0], last, next.firstStart) && last.lastEnd <= at+blur {
+		if last.completed() && last.lastEnd <= at+blur && h.releasedUnawares(j, last, next.firstStart) {
 			return j.attempts[:i]
 		}
 	}
 	return j.attempts
+}
+
+// takenBack returns when a job's scheduler lost a request about it, if a restore then held the job as it had been before, or never.
+func (h *history) takenBack(j *job, sent, replied float64) float64 {
+	for _, group := range j.ownScheduler() {
+		if lost := h.parentForgot(group, sent, replied); j.haltedIn(lost, never) {
+			return lost
+		}
+	}
+	return never
+}
+
+// releasedIn reports whether a person sent a release of the job between two times.
+func (j *job) releasedIn(from, until float64) bool {
+	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+		return u.Held != nil && !*u.Held && !u.Halt && from <= u.Sent && u.Sent <= until
+	})
 }
 
 // ownScheduler returns the group that keeps the job, if that is known.

@@ -121,7 +121,7 @@ func (h *history) notWaiting(j *job, from, until float64) string {
 		case from <= known, h.mayBeGivenUp(j, a, until):
 		case until < a.firstEnd-record.MergeWithin.Seconds() || min(until, h.closed) == h.closed && a.firstEnd == never:
 			return fmt.Sprint("it had been running since ", moment(a.firstStart))
-		case a.completed() && !h.resultLost(j, a):
+		case a.completed() && !h.resultLost(j, a) && !h.releasedUnawares(j, a, until):
 			return fmt.Sprint("it had started at ", moment(a.firstStart), ", and completed")
 		}
 	}

@@ -15,33 +15,24 @@ type wait struct {
 	change *record.Update
 }
 
-// waits returns each of a job's lists with those that may have replaced it. A task has two: its own, and its array's.
-func (j *job) waits() [][]wait {
-	submitted := &record.Update{Sent: -never, Replied: -never, Answer: record.OK}
-	lists := [][]wait{{{j.submit.Gates, submitted}}}
-	if j.submit.Array != "" {
-		lists[0][0].AfterCorr = nil
-		lists = append(lists, []wait{{trace.Gates{AfterCorr: j.submit.AfterCorr}, submitted}})
-	}
+// waits returns a job's first list, and those that may have replaced it. A task's is replaced by a change to it, or to its array.
+func (j *job) waits() []wait {
+	versions := []wait{{j.submit.Gates, &record.Update{Sent: -never, Replied: -never, Answer: record.OK}}}
 	for _, u := range j.updates {
-		if i := len(lists) - 1; u.After != nil {
-			if u.WholeArray {
-				if len(lists[i]) == 1 && len(j.submit.AfterCorr) > 0 { // An array's new list replaces its aftercorr too.
-					lists[i] = append(lists[i], wait{trace.Gates{}, u})
-				}
-				i = 0
-			}
-			lists[i] = append(lists[i], wait{*u.After, u})
+		if u.After != nil {
+			versions = append(versions, wait{*u.After, u})
 		}
 	}
-	return lists
+	return versions
 }
 
-// inForce returns those of a list's versions that it may have been at a moment.
-func inForce(versions []wait, at float64) []wait {
+// inForce returns the lists that a job may have had at a moment. A restore brings back that of its backup.
+func (h *history) inForce(j *job, at float64) []wait {
+	versions := j.waits()
 	return slices.DeleteFunc(slices.Clone(versions), func(w wait) bool {
 		return w.change.Sent > at+blur || w.change.Answer == record.OK && slices.ContainsFunc(versions, func(later wait) bool {
-			return later.change.Answer == record.OK && later.change.Sent > w.change.Replied && later.change.Replied+blur < at
+			u := later.change
+			return u.Answer == record.OK && u.Sent > w.change.Replied && u.Replied+blur < at && at <= h.takenBack(j, u.Sent, u.Replied)
 		})
 	})
 }
@@ -55,15 +46,26 @@ func (w wait) satisfied(id string, before []*job) bool {
 }
 
 func (h *history) checkPredecessors(v *Verdict, j *job) {
-	for _, versions := range j.waits() {
-		for _, a := range j.attempts {
-			possible := inForce(versions, a.firstStart)
-			if !slices.ContainsFunc(possible, func(w wait) bool { return h.unmet(j, w, a.firstStart) == "" }) {
-				v.blame(j, "started at %v, %s", moment(a.firstStart), h.unmet(j, possible[0], a.firstStart))
-				return
+	for _, a := range j.attempts {
+		possible := h.inForce(j, a.firstStart)
+		if !slices.ContainsFunc(possible, func(w wait) bool { return h.unmet(j, w, a.firstStart) == "" }) {
+			v.blame(j, "started at %v, %s", moment(a.firstStart), h.unmet(j, possible[0], a.firstStart))
+			return
+		}
+	}
+}
+
+// letGo returns when a start was first ordered, after some end, of a job or of a task of its array that waited for the same id.
+func (h *history) letGo(j *job, id string, end float64) float64 {
+	first := never
+	for _, task := range append(slices.Clip(h.arrays[j.submit.Array]), j) {
+		for _, a := range task.attempts {
+			if a.firstStart >= end-blur && (task == j || len(task.waits()) == 1 && slices.Contains(task.submit.After(), id)) {
+				first = min(first, max(end, a.firstStart-lag))
 			}
 		}
 	}
+	return first
 }
 
 // unmet says why a job with these dependencies could not start at a moment, or returns "".
@@ -77,6 +79,9 @@ func (h *history) unmet(j *job, w wait, start float64) string {
 				if end := other.attempts[n-1].lastEnd; !h.faults.butFailovers().during(end, end, down|cut, slices.Concat(j.groups(), other.groups())) {
 					heard = end // Another scheduler does not forget that end.
 				}
+			}
+			if n > 0 && other.final == record.Unknown {
+				heard = min(heard, h.letGo(j, id, other.attempts[n-1].lastEnd))
 			}
 			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, heard) {
 				return "before " + strconv.Quote(other.id) + " had ended"
@@ -92,16 +97,14 @@ func (h *history) unmet(j *job, w wait, start float64) string {
 // waitsEnded returns when a job's last dependencies were surely met, or would have had it cancelled.
 func (h *history) waitsEnded(j *job) float64 {
 	ended := -never
-	for _, versions := range j.waits() {
-		for _, w := range inForce(versions, never) {
-			if w.change.Answer != record.OK {
+	for _, w := range h.inForce(j, never) {
+		if w.change.Answer != record.OK {
+			return never
+		}
+		ended = max(ended, w.change.Replied)
+		for _, id := range w.After() {
+			if ended = max(ended, h.allBut(0, id)); j.submit.KeepWaiting && !w.satisfied(id, h.standsFor(id)) {
 				return never
-			}
-			ended = max(ended, w.change.Replied)
-			for _, id := range w.After() {
-				if ended = max(ended, h.allBut(0, id)); j.submit.KeepWaiting && !w.satisfied(id, h.standsFor(id)) {
-					return never
-				}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -96,9 +97,10 @@ func (s *story) makePartners(ctx context.Context, home, host *client.Client, clu
 	_, homeErr := home.Partners(ctx, &tuttiv1.PartnersRequest{Name: hostName, Change: &tuttiv1.PartnersRequest_Add{Add: hostCard}})
 	_, hostErr := host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Add{Add: homeCard}})
 	_, err = host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}})
+	offered := func(p *tuttiv1.Partner) bool { return p.Name == hostName && len(p.Terms.GetClusters()) > 0 }
 	for err = errors.Join(homeErr, hostErr, err); err == nil; time.Sleep(pollPeriod) {
 		var partners []*tuttiv1.Partner
-		if partners, err = home.Partners(ctx, &tuttiv1.PartnersRequest{}); err == nil && len(partners[0].Terms.GetClusters()) > 0 {
+		if partners, err = home.Partners(ctx, &tuttiv1.PartnersRequest{}); err == nil && slices.ContainsFunc(partners, offered) {
 			break
 		}
 	}

@@ -24,6 +24,10 @@ func failureOf(t *testing.T, seed uint64, words string) error {
 	return nil
 }
 
+func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
+	wantPass(t, 19219531973991374)
+}
+
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
 	if err := failureOf(t, 27373441486101421, ""); err != nil {
 		t.Fatal(err)

@@ -3,10 +3,7 @@ package explore
 import (
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
-
-	"tutti/internal/contract/knownbug"
 )
 
 func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
@@ -30,6 +27,14 @@ func TestSoundRunsRaiseNoAlarm(t *testing.T) {
 		"a node's silence is carried on by a wider one":         156500224558081537,
 		"a cluster has heard of an end that its parent forgets": 163536961469224246,
 		"an urgent job awaits the end of a window":              7881299347907555,
+		"a stage-in counts against an urgent right":             145315923493378172,
+		"a window takes a booking's lead before its answer":     5633897581786024,
+		"a restore undoes a change of dependencies":             4775297815944365660,
+		"a dependent has its go just before the loss":           4788817341729211160,
+		"a task's sibling had begun before the loss":            4643492690795701154,
+		"a job is released whose cancel a restore undid":        4780571004454291794,
+		"a job is released whose whole run a restore forgot":    4666015086980634313,
+		"a task expires whose array a restore lost":             4643492690795701225,
 		"a fallback keeps its room under a cap":                 148900262679944223,
 		"a start is promised for just after the stop":           20270596437564777,
 		"a job is staging in at the stop":                       64462168317231187,
@@ -39,6 +44,7 @@ func TestSoundRunsRaiseNoAlarm(t *testing.T) {
 		"a release sets apart a job whose slot is over":         4672484613463998692,
 		"a job is cancelled before its end can be heard":        61159235321332307,
 		"a job with needs is given a longer limit":              70437463986720,
+		"runs that a restored cluster has lost fill a cap":      4643492690795701215,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,13 +53,4 @@ func TestSoundRunsRaiseNoAlarm(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownLostRunsCountAgainstNoCap(t *testing.T) {
-	t.Parallel()
-	err := Run(4643492690795701215, nil).Err
-	if err != nil && !strings.Contains(err.Error(), "with which ursula had") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "5016", err)
 }

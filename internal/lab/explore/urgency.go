@@ -81,7 +81,7 @@ func pastItsRight(played *record.Record, submit record.Submit) bool {
 		for _, piece := range other.Pieces {
 			for _, option := range piece.Options() {
 				if other.Urgent && *other.Sent <= submit.Replied {
-					asked += float64(max(option.Nodes, option.MaxNodes)) * max(option.Limit, other.Limit)
+					asked += float64(max(option.Nodes, option.MaxNodes)) * (max(option.Limit, other.Limit) + max(option.PrepareLimit, piece.PrepareLimit))
 				}
 			}
 		}

@@ -91,12 +91,16 @@ func (c *Cluster) queue() (queue []*job) {
 func (c *Cluster) startInOrder() {
 	for i := range c.jobs {
 		j := &c.jobs[i]
-		if r := c.reservationNamed(j.reservation); j.State == bridge.Deferred && r != nil && c.withinLimits(j) {
+		switch r := c.reservationNamed(j.reservation); {
+		case j.State != bridge.Deferred || r == nil:
+		case c.withinLimits(j):
 			if free := slices.DeleteFunc(slices.Clone(j.named), func(n int32) bool { return !c.mayStartOn(j, r, n) }); len(free) >= j.Size {
 				c.start(j, free[:j.Size])
 			} else {
 				c.preemptFor(j, r)
 			}
+		case c.OnLimit != nil && r.From <= c.now():
+			c.OnLimit(j.Label)
 		}
 	}
 	for _, j := range c.queue() {

@@ -72,6 +72,8 @@ type Config struct {
 	BarsRoot bool
 	// MaxJobs, unless it is zero, is how many jobs one user may run.
 	MaxJobs int
+	// OnLimit, unless it is nil, is told whenever that keeps a job out of its reservation.
+	OnLimit func(label string)
 	// GraceTime and ExemptTime are those of preemptible jobs. OnNotice is told of each one that a pilot preempts.
 	GraceTime, ExemptTime time.Duration
 	OnNotice              func(pilot string, nodes int)

@@ -1,12 +1,14 @@
 package clock
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -245,6 +247,27 @@ func TestARebootedGroupIsSteadyOnlySinceItsBoot(t *testing.T) {
 			t.Errorf("%v has been steady for %v", m.addr, steady)
 		}
 	}, 1)
+}
+
+func TestKnownAGroupThatWasOnlyStoppedIsSteadyOnlySinceItsReturn(t *testing.T) {
+	steadyAfter := func(outage time.Duration) time.Duration {
+		s := newSite(t, 2)
+		s.start()
+		s.run(10 * time.Minute)
+		s.each(func(m *machine) { m.clock = nil }, 1)
+		s.run(outage)
+		s.start(1)
+		s.run(time.Second)
+		return s.now.Sub(s.groups[1][0].clock.SteadySince())
+	}
+	if steady := steadyAfter(savedLife / 2); steady < 10*time.Minute {
+		t.Fatalf("after a short outage it has been steady for only %v", steady)
+	}
+	var err error
+	if steady := steadyAfter(savedLife + 5*time.Second); steady < 10*time.Minute {
+		err = fmt.Errorf("it has been steady for only %v, so every fence begins again", steady)
+	}
+	knownbug.Expect(t, "T35-4", err)
 }
 
 // What two replicas dated by their guess must not seem older than it is, whichever of the three leads next.

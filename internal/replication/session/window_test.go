@@ -50,18 +50,24 @@ func TestANarrowLinkKeepsItsSessionHoweverDistantThePeer(t *testing.T) {
 	}
 }
 
+// narrow has all that the leader sends share a link of so many bytes a second.
+func (tr *tree) narrow(bandwidth float64) {
+	var freeAt core.Time
+	tr.delay = func(h hop) time.Duration {
+		if h.from != leaderAddr {
+			return time.Millisecond
+		}
+		freeAt = max(tr.now, freeAt).Add(core.DurationOf(float64(proto.Size(h.envelope)) / bandwidth))
+		return freeAt.Sub(tr.now)
+	}
+}
+
 func TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink(t *testing.T) {
 	const agents, scripts, size = 16, 8, 1 << 20
 	for _, settings := range []string{"", "agents_per_relay = 16"} {
 		for _, bandwidth := range []float64{600e3, 2.5e6, 12e6} {
-			tr, freeAt := newTree(t, agents, settings), core.Time(0)
-			tr.delay = func(h hop) time.Duration {
-				if h.from != leaderAddr {
-					return time.Millisecond
-				}
-				freeAt = max(tr.now, freeAt).Add(core.DurationOf(float64(proto.Size(h.envelope)) / bandwidth))
-				return freeAt.Sub(tr.now)
-			}
+			tr := newTree(t, agents, settings)
+			tr.narrow(bandwidth)
 			for i := range scripts {
 				tr.leader.say(agentAt(agents-i).Peer, note(1, 1, size))
 			}

@@ -139,7 +139,7 @@ func originOf(order *wire.StartShare) *wire.ShareState_Origin {
 	origin := &wire.ShareState_Origin{
 		Attempt: order.Attempt, FalseStarts: task.GetFalseStarts(), Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
 		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
-		Lost: order.Lost, Number: order.Number, Array: task.GetArrayId(),
+		Lost: order.Lost, Number: order.Number, Array: task.GetArrayId(), Account: task.GetAccount(), User: task.GetUser(),
 	}
 	if task.GetPrepareLimit() != 0 {
 		origin.Numbered = order.Setting.GetNodes()

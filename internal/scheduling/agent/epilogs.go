@@ -92,6 +92,9 @@ func (a *Agent) keepFor(job *wire.StartShare, nodes []*node) {
 // obeyDismissal passes the script's exit code on to the epilogs of the nodes that stood by for it.
 func (a *Agent) obeyDismissal(order *wire.DismissNodes) {
 	nodes := a.own(order.Nodes)
+	if order.Halt {
+		nodes = slices.DeleteFunc(nodes, a.halt)
+	}
 	for _, n := range nodes {
 		if n.step == used && n.end != nil && n.end.ExitCode == 0 && order.ExitCode != 0 {
 			n.end = proto.CloneOf(n.end)
@@ -110,7 +113,7 @@ func (a *Agent) dismiss(nodes []*node) {
 		if n.share != nil {
 			continue
 		}
-		if n.order = nil; n.task == nil {
+		if n.order, n.halted = nil, false; n.task == nil {
 			done = append(done, n)
 			continue
 		}

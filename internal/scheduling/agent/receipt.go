@@ -25,13 +25,18 @@ func Receipted(end *wire.ShareState) *wire.ShareState {
 	}
 }
 
+// findReceipt answers even if there is none.
 func (a *Agent) findReceipt(blank *wire.Receipt) {
-	if a.scripts == nil {
-		return
-	}
-	a.scripts.FindReceipt(blank, func(exit *wire.ShareState) {
-		if exit.Share == blank.Share {
-			a.send(&wire.FromAgent{Receipt: &wire.Receipt{Share: blank.Share, Agent: blank.Agent, Exit: Receipted(exit)}})
+	answer := func(exit *wire.ShareState) {
+		receipt := &wire.Receipt{Share: blank.Share, Agent: blank.Agent}
+		if exit.GetShare() == blank.Share {
+			receipt.Exit = Receipted(exit)
 		}
-	})
+		a.send(&wire.FromAgent{Receipt: receipt})
+	}
+	if a.scripts == nil {
+		answer(nil)
+	} else {
+		a.scripts.FindReceipt(blank, answer)
+	}
 }

@@ -33,7 +33,7 @@ type Scripts interface {
 	Check(launch *wire.StartShare, done func(*wire.Checked))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
-	// FindReceipt calls found, as part of a later batch, if another machine has left that receipt.
+	// FindReceipt calls found, as part of a later batch, with the exit in that receipt, or nil if there is none.
 	FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState))
 	// Visit meets a visitor. Share is the job's on the visit's node, or zero.
 	Visit(visit *wire.Visit, share uint64)

@@ -39,7 +39,22 @@ func (a *Agent) stageIn(order *wire.PrepareNodes, nodes []*node) {
 	}
 }
 
+// halt leaves a node that is in a stage-in as a restart of its agent would, and reports whether it has taken the node.
+func (a *Agent) halt(n *node) bool {
+	if n.owed == nil || n.share != nil || n.step < staging || n.step > used {
+		return false
+	}
+	if n.halted = n.task != nil && n.task.Kind == stage; n.halted {
+		a.stopTask(n)
+		return true
+	}
+	n.trouble, n.failure, n.cold = "", nil, true
+	a.keepFor(n.owed, []*node{n})
+	return true
+}
+
 func (a *Agent) endStage(nodes []*node, trouble string) {
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.halted && a.halt(n) })
 	for _, n := range nodes {
 		n.stagedAt = a.env.Now()
 	}

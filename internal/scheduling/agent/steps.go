@@ -59,6 +59,8 @@ type readiness struct {
 	after uint64
 	// cold is set if it is used, and a reboot has undone its prolog and stage-in, or those may never have ended.
 	cold bool
+	// halted is set while its stage-in is being stopped, if its epilog is to wait.
+	halted bool
 	// machine has all the slices of its machine, if it is one.
 	machine []*node
 	parked  bool
@@ -81,10 +83,15 @@ func (a *Agent) setStep(nodes []*node, step wire.NodeStep) {
 	a.steppedNodes = append(a.steppedNodes, nodes...)
 }
 
-// prepare takes the nodes that are idle, and those that are already in the order's berth.
+// prepare takes the nodes that are idle, those that are already in the order's berth, and those whose epilog for its job still waits.
 func (a *Agent) prepare(order *wire.PrepareNodes) {
 	nodes := a.own(order.Nodes)
 	a.steppedNodes = append(a.steppedNodes, nodes...)
+	for _, n := range nodes {
+		if n.step == used && !n.down && n.share == nil && order.StageLimit == 0 && n.owed != nil && n.owed.Job == order.Job.GetJob() {
+			a.startOver(n)
+		}
+	}
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
 		return n.down || n.share != nil || (n.step != idle || order.StageLimit > 0) && n.order.GetBerth() != order.Berth
 	})

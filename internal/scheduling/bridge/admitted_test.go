@@ -137,3 +137,19 @@ func TestAPluginsRefusalFailsAPartOnlyIfItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestProbesThatAPluginRefusesLeaveTheirPlacesToOthers(t *testing.T) {
+	r := newRig(t)
+	r.slurm.vetoes = true
+	for i := range maxProbes {
+		part := partOf(uint64(2000+i), 1)
+		part.Limit *= int64(2 + i)
+		r.quote(part)
+	}
+	r.until(5)
+	r.slurm.vetoes = false
+	r.quote(partOf(1000, 1))
+	if r.until(10); !r.quote(partOf(1000, 1)).Turn {
+		t.Error("the sound part has no turn")
+	}
+}

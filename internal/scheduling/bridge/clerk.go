@@ -134,6 +134,9 @@ func (c *clerk) scan(errands []errand, results []error) {
 		} else {
 			c.reachedSlurm()
 			c.learnEpilogs(v)
+			if c.view == nil {
+				c.unreaped = v.Unreaped // A new leader is asked for holds before it has renewed the pulse.
+			}
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)

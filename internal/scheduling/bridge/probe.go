@@ -36,6 +36,9 @@ func (p *probe) submitted(err error, now core.Time) {
 	}
 }
 
+// refused reports whether Slurm will not have it, for good or for now.
+func (p *probe) refused() bool { return isRefusal(p.failure) || p.vetoed != 0 }
+
 // jobFor returns what Slurm is asked for a piece.
 func jobFor(spec *wire.Part, piece *tuttiv1.Piece) Submission {
 	return Submission{
@@ -98,17 +101,17 @@ func (l *line) dropProbe(spec *wire.Part) {
 func (l *line) wantedProbes() (wanted []*probe) {
 	all, places := inOrder(l.probes), map[string]int{}
 	for _, p := range all {
-		p.wanted = p.wanted && !isRefusal(p.failure)
+		p.wanted = p.wanted && !p.refused()
 		if p.wanted {
 			places[p.job.User]++
 		}
 	}
 	for _, p := range all {
-		if !p.wanted && !isRefusal(p.failure) && places[p.job.User] < maxProbes {
+		if !p.wanted && !p.refused() && places[p.job.User] < maxProbes {
 			p.wanted = true
 			places[p.job.User]++
 		}
-		if p.wanted || isRefusal(p.failure) {
+		if p.wanted || p.refused() {
 			wanted = append(wanted, p)
 		}
 	}

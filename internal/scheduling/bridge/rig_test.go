@@ -29,6 +29,8 @@ type stillSlurm struct {
 	refusal, pulseRefusal error
 	// vetoes has a plug-in refuse every user's job.
 	vetoes bool
+	// dislikes, if it is set, is asked first about every job.
+	dislikes func(Submission) error
 	// aliveUntil is the time in the pulse.
 	aliveUntil core.Time
 	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
@@ -81,6 +83,9 @@ const probePriority = 100
 func (s *stillSlurm) Submit(job Submission) error {
 	if s.vetoes && job.User != "" {
 		return ErrVetoed
+	}
+	if s.dislikes != nil && s.dislikes(job) != nil {
+		return s.dislikes(job)
 	}
 	others := slices.DeleteFunc(slices.Clone(s.state.Jobs), func(j Job) bool { return j.User != job.User || j.State == Over })
 	if s.mostJobs != 0 && len(others) >= s.mostJobs {

@@ -80,6 +80,8 @@ type Scan struct {
 	Partial bool
 	// LongestGrace is the most that any job's Grace can be.
 	LongestGrace time.Duration
+	// Unreaped has [ErrNoReaper] if no reaper has signed the pulse, well after that was made.
+	Unreaped error
 	// Warnings name the states that the bridge does not know, and say what it does about them.
 	Warnings []string
 }
@@ -197,6 +199,8 @@ type Job struct {
 	Killed bool
 	// Limits has those of Slurm's accounting that it must keep to, if it is a probe or has a plan.
 	Limits []Limit
+	// Signed is set on a Pulse that a reaper has seen.
+	Signed bool
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt
 	// Pilot has the times and the end of that pilot's job, if the reaper has copied them there.

@@ -50,6 +50,21 @@ func TestNothingIsHeldThatNoReaperWouldRemove(t *testing.T) {
 	r.commit(part, 80)
 }
 
+func TestANewLeaderHoldsNothingThatNoReaperWouldRemove(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.slurm.pulseRefusal, r.slurm.state.Unreaped = ErrNoReaper, ErrNoReaper
+	r.Bridge = New(r.env, r.site, 1, r.slurm)
+	r.env.Restart(t, r.Bridge)
+	r.Connected(parent)
+	r.env.DiskStalled = true // Its first pulse waits for that.
+	r.until(0)
+	r.hold(partOf(2000, 2), 675)
+	if r.book.find(2000, 1) != nil {
+		t.Error("a hold would outlast the bridge")
+	}
+}
+
 func TestAHoldLeavesANodeThatSlurmKeepsCompleting(t *testing.T) {
 	for leaves, want := range map[float64]string{640: "n[0-1]", 680: "n[1-2]"} {
 		r := newRig(t, running(1, 600, 0, 1, 2, 3))

@@ -129,7 +129,7 @@ func (c *Child) settleFind(id uint64, allHeard bool) {
 		c.finds.Drop(id)
 		j.row.Unseen = find.Rank + 1
 		c.saveJob(j)
-		c.fleet.KillStrays(id)
+		c.fleet.KillUnadopted(id)
 		c.lobby.RestartFence() // Its shares were renewed until now.
 	}
 }
@@ -186,7 +186,7 @@ func (c *Child) mayHaveUnheardShares(run *fleet.Run) bool {
 		return false
 	}
 	j := c.jobs.get(run.ID.Job)
-	return j != nil && j.row.Restored && !c.heardAllThatLive()
+	return j != nil && j.row.Restored && (!c.heardAllThatLive() || c.fleet.HasForgottenStageIn())
 }
 
 func (c *Child) heardAllThatLive() bool {

@@ -30,12 +30,12 @@ type book struct {
 	preparer  *preparer
 	link      *uplink.Link
 	state     *rows.ChildState
-	// whyNotLonger is the child's.
-	whyNotLonger func(*occupant, time.Duration) string
+	// These are the child's.
+	whyNotLonger    func(*occupant, time.Duration) string
+	mayStageInTwice func(*hold) bool
 
-	holds map[uplink.Attempt]*hold
-	// weight is that of them all.
-	weight int
+	holds   map[uplink.Attempt]*hold
+	weights holdWeights
 	// fallbacks has the holds that keep one, by job.
 	fallbacks map[uint64]*hold
 	// arming lists the holds that are due to be armed, and armMore is set while some wait for a batch.
@@ -279,7 +279,7 @@ func (b *book) delete(h *hold) {
 	b.link.Untie(h.id)
 	b.timers.Stop(&h.hearing)
 	delete(b.holds, h.id)
-	b.weight, h.weight = b.weight-h.weight, 0
+	b.weights.set(h, 0)
 	b.env.Delete(h.key())
 }
 

@@ -95,6 +95,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
 		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{}, whyNotLonger: c.whyNotLonger, state: c.state,
+		mayStageInTwice: c.mayStageInTwice,
 	}
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}

@@ -138,15 +138,20 @@ func (e *slowEnv) Now() core.Time {
 	return e.Time
 }
 
-func TestALongBatchRefusesHoldsThatTheNextTakes(t *testing.T) {
-	r := rigOf(t, crowdedSite)
-	env := &slowEnv{Env: r.host}
+// leadIn is like lead, in an environment that wraps the rig's.
+func (r *rig) leadIn(env core.SchedulerEnv) {
 	r.Child = New(env, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.host.Restart(r.T, r.Child)
 	r.Connected(agentPeer)
 	r.agent.Connected(core.Peer{Group: 1})
 	r.Connected(parent)
 	r.settle()
+}
+
+func TestALongBatchRefusesHoldsThatTheNextTakes(t *testing.T) {
+	r := rigOf(t, crowdedSite)
+	env := &slowEnv{Env: r.host}
+	r.leadIn(env)
 	r.reserveNodes(1)
 	env.tick = time.Millisecond
 	parts := r.crowd(200, func(int, *wire.Part) {})

@@ -140,8 +140,8 @@ func (c *Child) taskOf(j *job) (task *wire.Task, size int) {
 	if task.Script == nil {
 		return task, 0
 	}
-	if task.Gid = task.Script.Gid; task.Exclude == "" && j.Asked() == 1 && j.spec.GetDeadline() == 0 {
-		task.Exclude = c.fleet.Shunned(task)
+	if task.Gid = task.Script.Gid; j.Asked() == 1 && j.spec.GetDeadline() == 0 {
+		task.Exclude = c.fleet.Avoided(task, j.spec.Pieces[0])
 	}
 	return task, proto.Size(task)
 }

@@ -258,7 +258,7 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 
 // archive takes a finished job that has no nodes. It stays live for as long as it is fenced, or lingers.
 func (c *Child) archive(j *job) {
-	hadNodes := j.row.Until != 0 || j.row.Preparation != nil || len(j.row.History) > 0
+	hadNodes := j.row.Until != 0 || j.row.Preparation != nil || len(j.row.History) > 0 || c.fleet.Lingers(j.ID)
 	c.unprepare(j)
 	j.row.Late = nil
 	c.record(j.row)

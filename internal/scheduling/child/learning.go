@@ -130,7 +130,10 @@ func (c *Child) rehearsalOf(front []*planner.Entry) *forecast.Rehearsal {
 	}
 	for i, e := range front {
 		run := forecast.Run{Nodes: float32(e.Nodes), Limit: float32(limitOf(e))}
-		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore, Length: e.Length, Passing: e.Cost == 0}
+		queued[i] = forecast.Queued{
+			Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore, Length: e.Length,
+			Passing: e.Cost == 0, Keep: c.planner.KeeperOf(e),
+		}
 	}
 	return forecast.NewRehearsal(c.planner.Taken(), now, f.Usual(), running, queued)
 }

@@ -143,7 +143,7 @@ func (c *Child) Start() {
 	now, setback := c.env.Now(), c.fleet.Setback()
 	c.fleet.Start()
 	c.estimator.patienceEnds = now.Add(settlePatience)
-	savedLots := c.state.Lots
+	savedLots, savedLayouts := c.state.Lots, c.state.Layouts
 	if len(c.loaded.windows) > 0 {
 		c.adopt(c.calendarOf(c.loaded.windows))
 	}
@@ -175,6 +175,7 @@ func (c *Child) Start() {
 	}
 	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom, c.state.Unranked)
 	c.restoreHolds(savedLots)
+	c.presumeOldStageIns(savedLayouts)
 	c.planner.Reserve(c.keeper.rows)
 	c.lobby.Start()
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
@@ -195,6 +196,20 @@ func (c *Child) Start() {
 	c.link.awaitParts()
 	c.parentLost(now)
 	c.planner.Replan()
+}
+
+// presumeOldStageIns has the fleet look out for any that began before an upgrade. No later leader need do so again.
+func (c *Child) presumeOldStageIns(layouts int32) {
+	if c.state.StageInsSaved {
+		return
+	}
+	for _, p := range c.preparer.inOrder() {
+		if p.want > 0 && p.piece.PrepareLimit > 0 {
+			c.fleet.PresumeStageIn(p.berth, layouts)
+		}
+	}
+	c.state.StageInsSaved = true
+	c.env.Put(CounterKey, c.state)
 }
 
 // restoreHolds takes up the holds and bookings. If the nodes have changed since they were saved, their

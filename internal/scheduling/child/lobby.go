@@ -55,7 +55,7 @@ func (c host) Unfinished(user string) int { return c.jobs.unfinished(user) }
 
 func (c host) Weight(user string) int { return c.jobs.weights[user] }
 
-func (c host) WholeWeight() int { return c.jobs.wholeWeight + c.book.weight }
+func (c host) WholeWeight() int { return c.jobs.wholeWeight + c.book.weights.whole }
 
 func (c host) Archived(id uint64) *tuttiv1.Summary {
 	if row := c.findJob(id); row != nil {

@@ -157,6 +157,9 @@ func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
 	switch {
 	case err != nil:
 	case request.Resume:
+		if going := c.fleet.BeingSwitchedOff(nodes); going != "" {
+			return connect.Errorf(connect.CodeFailedPrecondition, "power_off may still be running for %s, and would kill any new job: try again once it has ended", going)
+		}
 		c.fleet.Drain(nodes, "")
 	default:
 		if fleet.IsUnfit(request.Reason) && !request.Carried {
@@ -229,7 +232,8 @@ func (c *Child) bookWindow(w window) error {
 // overlapping returns the jobs that have a window's nodes and may keep them into it.
 // An armed workflow counts as running: its partners may already have been told to go.
 // So does a job that is being stopped, which has its grace, or may be out of reach.
-func (c *Child) overlapping(w window) (jobs []uint64) {
+func (c *Child) overlapping(w window) []uint64 {
+	jobs := c.fleet.StraysReaching(w.nodes, core.Time(w.from()))
 	for _, node := range w.nodes {
 		if run := c.fleet.RunOn(node); run != nil && c.reaches(run, w) {
 			jobs = append(jobs, run.ID.Job)

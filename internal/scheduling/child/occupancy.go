@@ -59,8 +59,9 @@ type occupant struct {
 	// take is what base has reserved until the given time.
 	take  []int32
 	until core.Time
-	// capUntil is that time as its owner's caps have it, or zero.
+	// capUntil is that time as its owner's caps have it, or zero. They count capNodes.
 	capUntil core.Time
+	capNodes int32
 	// planned is what until was before any overtime.
 	planned core.Time
 	overdue timers.Timer
@@ -84,6 +85,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 	case !slices.Equal(run.Take, o.take):
 		l.occupancy.reserve(o, o.until)
 	}
+	l.occupancy.resizeUnderCaps(o, run.Size(o.nodes, o.capNodes))
 	l.occupancy.mender.follow(o)
 	l.occupancy.followPreemptible(o)
 	o.changed()
@@ -95,7 +97,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.machines(), limit)
 	o.owner.AddRunning(o.cost)
-	y.planner.CountNodes(o.owner, o.nodes)
+	y.resizeUnderCaps(o, o.run.Size(o.nodes, o.nodes))
 	y.runs[o.run.ID] = o
 	y.forecaster.Started(o.run.ID.Job)
 	o.planned = until
@@ -142,8 +144,16 @@ func (y *occupancy) watchOverdue(o *occupant, at core.Time, extra time.Duration)
 
 func (y *occupancy) countUnderCaps(o *occupant, until core.Time) {
 	if o.owner != nil {
-		y.planner.CountRun(o.owner, o.nodes, int64(o.capUntil), int64(until))
+		y.planner.CountRun(o.owner, o.capNodes, int64(o.capUntil), int64(until))
 		o.capUntil = until
+	}
+}
+
+func (y *occupancy) resizeUnderCaps(o *occupant, nodes int32) {
+	if more := nodes - o.capNodes; more != 0 {
+		o.capNodes = nodes
+		y.planner.CountNodes(o.owner, more)
+		y.planner.CountRun(o.owner, more, 0, int64(o.capUntil))
 	}
 }
 
@@ -157,7 +167,7 @@ func (y *occupancy) vacate(o *occupant) {
 	y.remove(o)
 	y.forecaster.ended(o, len(y.runs))
 	o.owner.AddRunning(-o.cost)
-	y.planner.CountNodes(o.owner, -o.nodes)
+	y.resizeUnderCaps(o, 0)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		y.spend(o.owner, used*y.rateOf(o.run))
 	}

@@ -253,6 +253,7 @@ func (r *preparer) count(p *preparation) {
 	}
 	r.charge(p)
 	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
+	p.berth.Full = !p.promised && p.want > 0 && p.named() >= p.want
 	if p.preemptible {
 		r.planner.VictimsChanged()
 	}
@@ -354,7 +355,8 @@ func (r *preparer) fill() {
 			if owed := max(0, p.want-p.named()); lacks > owed && !p.uncapped {
 				lacks = owed + r.planner.RoomUnderCaps(p.owner, lacks-owed)
 			}
-			if lacks <= 0 || p.isStirred {
+			// An ordinary job first waits for an epilog of its own, which could undo a new prolog.
+			if lacks <= 0 || p.isStirred || !p.promised && r.fleet.TidiesFor(p.run.Job) {
 				continue
 			}
 			exclude := p.piece.Exclude

@@ -90,7 +90,7 @@ func (c *Child) whyNotLonger(o *occupant, more time.Duration) string {
 			return "it would run into a maintenance window" + fits(w.from()-int64(o.until))
 		}
 	}
-	if stay := c.planner.MayProlong(o.run.ID.Job, o.take, int64(o.until), min(until, c.planner.CapNeededAt(o.owner, o.nodes, int64(o.until)))); stay < until {
+	if stay := c.planner.MayProlong(o.run.ID.Job, o.take, int64(o.until), min(until, c.planner.CapNeededAt(o.owner, o.capNodes, int64(o.until)))); stay < until {
 		return "its nodes are needed for a promised start, a booking or a maintenance window" + fits(stay-int64(o.until))
 	}
 	return ""

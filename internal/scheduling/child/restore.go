@@ -104,11 +104,22 @@ func (c *Child) followMachines() {
 			c.state.Machines, c.state.Lingering = machines, lingering
 			c.env.Put(CounterKey, c.state)
 		}
-	case c.heardAllMachines() && c.finds.Empty() && !c.fleet.HasUnwanted(c.unwanted):
+	case c.heardAllMachines() && c.finds.Empty() && !c.runsWhatItForgot():
 		c.lobby.LiftFence()
 	default:
 		c.followMachinesSoon()
 	}
+}
+
+// runsWhatItForgot reports whether an agent has told of a run, a stage-in or an epilog for which only the fence makes anyone wait.
+func (c *Child) runsWhatItForgot() bool {
+	untold := func(job uint64) bool {
+		if core.GroupOf(job) == core.ParentGroup {
+			return c.lingering.holds[job] == nil
+		}
+		return c.jobs.get(job) == nil && c.findJob(job) != nil
+	}
+	return c.fleet.HasUnwanted(c.unwanted) || c.fleet.HasForgottenStageIn() || c.fleet.AnyLingers(untold)
 }
 
 // heardAllMachines reports whether every agent is in touch, from where the saved state has it.
@@ -139,14 +150,52 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 		c.noteFind(id)
 	}
 	c.fleet.Receive(agent, m)
+	if greets {
+		c.spareGraces(agent, m.Shares)
+	}
 	for _, id := range found {
 		c.settleFind(id, false)
 	}
 	if greets {
 		c.adoptLimits(agent, m.Shares)
+		c.capStrays(agent, m.Shares)
 	}
 	if greets && c.state.Jobs >= core.RestoredNumbers {
 		c.fleet.KillUnwanted(agent, c.unwanted)
+	}
+}
+
+// mayStageInTwice reports whether a hold's stage-in could run beside one of an earlier attempt, which a restore has forgotten.
+// While the fence stands, followMachines brings on batches in which that is asked again.
+func (c *Child) mayStageInTwice(h *hold) bool {
+	return c.lobby.HasFence() && h.Row.Attempt > 1 && c.fleet.MayHaveForgottenStageIns() &&
+		slices.ContainsFunc(h.Row.Tasks, func(task *wire.Task) bool { return task.PrepareLimit > 0 })
+}
+
+// spareGraces lets the scripts in an inventory go on saving their work, if the fence keeps their jobs from starting until they have.
+func (c *Child) spareGraces(agent int, shares []*wire.ShareState) {
+	for _, state := range shares {
+		if j := c.jobs.get(state.Job); j != nil && c.lobby.HasFence() && c.lobby.Scripted(j.forLobby()) {
+			c.fleet.Spare(agent, state)
+		}
+	}
+}
+
+// capStrays counts against their owners' caps the shares in an inventory that a restore has lost.
+func (c *Child) capStrays(agent int, shares []*wire.ShareState) {
+	for _, state := range shares {
+		if c.jobs.get(state.Job) != nil && c.finds.Of(state.Job) == nil {
+			continue // The job's next start kills any stray of it, so that must not hold it back.
+		}
+		c.fleet.WatchStray(agent, state, func(nodes int32, until core.Time) func() {
+			owner := c.planner.Tree.Member(state.Origin.Account, state.Origin.User)
+			c.planner.CountNodes(owner, nodes)
+			c.planner.CountRun(owner, nodes, 0, int64(until))
+			return func() {
+				c.planner.CountNodes(owner, -nodes)
+				c.planner.CountRun(owner, nodes, int64(until), 0)
+			}
+		})
 	}
 }
 

@@ -121,6 +121,9 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if v.fenced != "" {
 		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE
 	}
+	if v.fenced == lobby.FencedReason { // The plan does not know when that is lifted.
+		s.Start, s.Forecast = 0, nil
+	}
 	if v.silence != nil {
 		jobspec.ShowUnknown(s, v.silence)
 	}

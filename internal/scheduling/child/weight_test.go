@@ -1,21 +1,62 @@
 package child
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
+
+// holdScript tries a hold with a script of some size, at a time of its job's own.
+func (r *rig) holdScript(part *wire.Part, bytes int) bool {
+	task := &wire.Task{User: part.User, Limit: part.Limit, Script: &tuttiv1.Script{Text: strings.Repeat("#", bytes)}}
+	return r.Child.book.place(&wire.Hold{Part: part, Attempt: 1, Revision: 1, Start: at(float64(part.Job) / 10), Tasks: []*wire.Task{task}})
+}
+
+// rigFullOfHolds has as many of Ann's as it takes, with scripts of 100 kB.
+func rigFullOfHolds(t *testing.T) *rig {
+	r := newRig(t)
+	r.site.Policy.MachineMemory = 40 << 20
+	for job := range uint64(300) {
+		r.holdScript(r.partOf(1000*(job+1), "ann", 1, time.Minute), 100_000)
+	}
+	return r
+}
+
+func TestOneUsersHoldsLeaveMemoryForOthers(t *testing.T) {
+	r := rigFullOfHolds(t)
+	if !r.holdScript(r.partOf(400_000, "bob", 1, time.Minute), 100_000) {
+		t.Error("another user's hold was refused")
+	}
+	raised := r.partOf(401_000, "ann", 1, time.Minute)
+	raised.Priority = 1
+	if !r.holdScript(raised, 100_000) {
+		t.Error("her own with an admin priority was refused")
+	}
+	array := spec("bob", 1, 60, 60)
+	array.Array = &tuttiv1.Array{Indices: "1-500"}
+	r.submit(array)
+}
+
+func TestKnownAWorkflowIsNotToldThatItWaitsForMemory(t *testing.T) {
+	r := rigFullOfHolds(t)
+	part := r.partOf(400_000, "ann", 1, time.Minute)
+	var wrong error
+	if r.quote(part).Turn && !r.holdScript(part, 100_000) {
+		wrong = errors.New("it is told that its turn has come, and is then refused as if it had lost a race")
+	}
+	knownbug.Expect(t, "T29-8", wrong)
+}
 
 func TestHoldsCannotFillAClustersMemory(t *testing.T) {
 	r := newRig(t)
 	r.site.Policy.MachineMemory = 40 << 20
 	hold := func(job uint64, bytes int) bool {
-		part := r.partOf(1000*job, "ann", 1, time.Minute)
-		task := &wire.Task{User: "ann", Limit: part.Limit, Script: &tuttiv1.Script{Text: strings.Repeat("#", bytes)}}
-		return r.Child.book.place(&wire.Hold{Part: part, Attempt: 1, Revision: 1, Start: at(100 * float64(job)), Tasks: []*wire.Task{task}})
+		return r.holdScript(r.partOf(1000*job, "ann", 1, time.Minute), bytes)
 	}
 	job := uint64(1)
 	for job < 30 && hold(job, 1<<20) {

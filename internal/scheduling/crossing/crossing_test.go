@@ -76,7 +76,7 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version2 = "95c3ba56abcdcb5c"
+	const version2 = "7b91cfbe684422e2"
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version2 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}

@@ -34,6 +34,8 @@ type Berth struct {
 	Failure *wire.RunStatus
 	// StagedAt is the latest that its stage-in has ended on any node, or zero.
 	StagedAt core.Time
+	// Full is set by whoever opened it, while it is an ordinary job's and needs no more nodes.
+	Full bool
 
 	id   uint64
 	run  RunID
@@ -49,6 +51,9 @@ type Berth struct {
 	lastWords string
 	// whyHeld is set once its job's stage-in has lost nodes too often.
 	whyHeld string
+	// want and usable are its last census's.
+	want    int32
+	usable  func(lot int) bool
 	changed func()
 }
 
@@ -95,14 +100,16 @@ func (f *Fleet) CloseBerth(b *Berth) {
 // Enlist adds free nodes, if there are so many outside a host list, and has them run their prolog.
 func (f *Fleet) Enlist(b *Berth, take []int32, exclude string) {
 	defer f.hide(exclude)()
-	if !f.pool.covers(take) {
-		return
+	if f.pool.covers(take) {
+		f.enlist(b, f.inOrder(f.pickHeeding(b.run, take, 0)))
 	}
+}
+
+func (f *Fleet) enlist(b *Berth, picked []int32) {
 	// Nodes that join while all the others are still in their prologs are no replacements, and belong to the same round.
 	if b.named == 0 || f.inProlog(b) < b.named {
 		b.rounds++
 	}
-	picked := f.inOrder(f.pickHeeding(b.run, take, 0))
 	for _, n := range picked {
 		f.pool.nodes[n].step, f.pool.nodes[n].since = inProlog, f.env.Now()
 		f.berthNode(b, n)
@@ -193,6 +200,7 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 	if b.quickest != 0 {
 		patience = min(patience, 2*b.quickest+core.StartWindow)
 	}
+	b.want, b.usable = want, usable
 	f.sift(b, usable)
 	var ranked [4][]int32
 	for _, n := range b.nodes {

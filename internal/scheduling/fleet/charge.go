@@ -95,11 +95,13 @@ func (s *share) chargeFarewell(end *wire.ShareState) {
 	bill.Paid, row.FormerSeconds = bill.Paid+owed, row.FormerSeconds+owed
 }
 
-// noteWait comes before a kept share is freed. Late word may yet show that the script lasted until now.
+// noteWait comes before an ended share's nodes are freed. Late word may yet show that the script lasted until now.
 func (f *Fleet) noteWait(s *share) {
 	if r := s.run; r.row.Scripted && r.Status.ScriptEnded == 0 && !s.row.Lead && !s.hasLeft() && !s.row.Vanished {
 		had := f.env.Now().Sub(max(s.start(), core.Time(r.Status.Started)))
 		r.row.Waited += float64(len(s.row.Nodes)) * max(0, had-time.Duration(s.row.Charged)).Seconds()
+		r.row.Waiters += int32(len(s.row.Nodes))
+		r.row.WaitersPaid += float64(len(s.row.Nodes))*time.Duration(s.row.Charged).Seconds() + s.lagSeconds()
 		f.save(r)
 	}
 }
@@ -113,7 +115,12 @@ func (r *Run) used() float64 {
 	case row.Nodes > 0 && !r.servesHetjob():
 		// Its other nodes may have been charged, and freed, before the script's end was heard of, or its machine given up.
 		script := max(0, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()-row.Lags)
-		return row.FormerSeconds + max(min(row.NodeSeconds, script+row.Graces), min(row.NodeSeconds+row.Waited, script))
+		// Those that waited owe for no more than their own part of its time. Format 6 did not count them.
+		owed := row.Waited
+		if row.Waiters > 0 {
+			owed = min(owed, max(0, float64(row.Waiters)*time.Duration(row.ScriptLasted).Seconds()-row.WaitersPaid))
+		}
+		return row.FormerSeconds + max(min(row.NodeSeconds, script+row.Graces), min(row.NodeSeconds+owed, script))
 	}
 	return row.FormerSeconds + row.NodeSeconds
 }
@@ -160,12 +167,19 @@ func (s *share) lastedInTouch() time.Duration {
 	if !s.started {
 		return 0
 	}
+	if s.row.InTouch != nil {
+		return time.Duration(s.row.GetInTouch()) // Its agent has been back since, without it.
+	}
 	start := max(r.lastStart, core.Time(r.Status.Started), core.Time(s.row.Recruit.GetStart()))
 	frozen := r.row.Frozen
 	if jobspec.Outlives(r.row.Task.OnNodeLoss) && !s.frozen {
 		frozen = s.row.Frozen // The others may have been frozen before it came, or after it went.
 	}
-	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(frozen)), time.Duration(r.row.Task.Limit+r.row.Task.GetGrace()))
+	until := s.agent.lostAt
+	if r.delivers() {
+		until = min(until, core.Time(r.Status.Stopped)) // The wait for its tunnels is free.
+	}
+	return min(max(0, until.Sub(start)-time.Duration(frozen)), time.Duration(r.row.Task.Limit+r.row.Task.GetGrace()))
 }
 
 // noteAlive dates a report by the agent's own clock, with room for drift, because it may

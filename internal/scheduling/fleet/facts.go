@@ -197,7 +197,7 @@ func (f *Fleet) startTime(s *share, state *wire.ShareState) core.Time {
 // way makes that look later, so the earliest of what the agent's readings allow is taken.
 func (f *Fleet) stopTime(s *share, state *wire.ShareState) core.Time {
 	r, p, stopped := s.run, s.agent, core.Time(cmp.Or(state.Stopped, state.Ended))
-	if p.state == silent && s.looks > 0 {
+	if s.untold() && s.looks > 0 && !state.Inferred {
 		return f.dateReceipt(s, stopped)
 	}
 	start, at := core.Time(r.row.Start), min(p.aliveAt+stopped-p.reading(), f.env.Now())

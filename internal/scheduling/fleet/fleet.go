@@ -100,6 +100,10 @@ type Fleet struct {
 
 	timers                                  timers.Queue
 	settleTimer, refreshTimer, hearingTimer timers.Timer
+	// unsearched has the nodes on which an unplaced stage-in may be.
+	unsearched map[int32]bool
+	// unrecorded has those that are known to run a stage-in which no row names.
+	unrecorded map[int32]bool
 }
 
 // New returns a fleet with no runs and no agent connected.
@@ -122,7 +126,8 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
 
-		stepping: newStepping(len(cluster.Classes)),
+		stepping:   newStepping(len(cluster.Classes)),
+		unrecorded: map[int32]bool{},
 	}
 	for i, n := range cluster.Nodes {
 		if n.Removed {
@@ -145,6 +150,7 @@ func (f *Fleet) Start() {
 	}
 	f.ledSince = now
 	f.redate()
+	f.renewVacancies()
 	f.startHearing()
 	for _, r := range f.loaded {
 		r.decidedAt = now

@@ -29,6 +29,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	returned := p.state == silent
 	f.welcome(p)
+	f.unwatchStrays(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
 	p.host, p.keepsProgress = inventory.Greeting.Host, inventory.Greeting.Progress != nil
@@ -69,7 +70,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		s.asked = 0 // The inventory answers no order to arm.
 		f.dropInquiry(s)
 	}
-	f.hearAll(p, inventory.Shares)
+	f.hearInventory(p, inventory.Shares)
 	f.reconcileLost(p, states)
 	for _, s := range shares {
 		if s.run.Status.Silence != nil {
@@ -95,6 +96,10 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 
 // resume picks up a share that its agent has, and that has not ended.
 func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
+	if s.row.InTouch != nil {
+		s.row.InTouch = nil
+		f.saveShare(s)
+	}
 	switch r := s.run; {
 	case r.decided():
 		f.sendKill(s.agent, s.row.Id, r.killedAs())
@@ -153,7 +158,7 @@ func (f *Fleet) restore(s *share) {
 	case f.mayOrderAgain(s):
 		f.orderAgain(s)
 	case !s.neverOrdered():
-		f.lose(s)
+		f.afterLooks(s, f.lose)
 	case f.restoreUnordered(s):
 	case r.decided():
 		f.retire(s)
@@ -246,6 +251,7 @@ func (f *Fleet) discount(r *Run) {
 func (f *Fleet) dropStray(p *peer, id uint64) {
 	if s, ok := p.strays[id]; ok {
 		delete(p.strays, id)
+		p.watched.end(id)
 		f.markStray(s.nodes, false)
 	}
 }

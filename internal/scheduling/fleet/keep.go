@@ -36,7 +36,11 @@ func (f *Fleet) keep(s *share) {
 	r := s.run
 	swapped := !s.started && !r.decided() || slices.ContainsFunc(s.row.Nodes, func(n int32) bool { return f.pool.nodes[n].share != nil })
 	until := r.keptUntil()
-	if swapped || s.row.Leave == leftLost || r.Status.Ended != 0 || f.env.Now() >= until {
+	if swapped || s.row.Leave == leftLost || r.Status.Ended != 0 {
+		return
+	}
+	if f.env.Now() >= until {
+		f.noteWait(s)
 		return
 	}
 	s.row.Kept = true

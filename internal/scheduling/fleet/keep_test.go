@@ -29,7 +29,7 @@ func (s *stubborn) Forget(uint64)                                      {}
 
 func (s *stubborn) Knock(*wire.Endpoint, func()) {}
 
-func (s *stubborn) FindReceipt(*wire.Receipt, func(*wire.ShareState)) {}
+func (s *stubborn) FindReceipt(_ *wire.Receipt, found func(*wire.ShareState)) { found(nil) }
 
 func (s *stubborn) Release(uint64) { s.port = 0 }
 

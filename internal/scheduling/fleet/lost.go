@@ -203,11 +203,18 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:
-			f.noteVanished(s, proto.CloneOf(s.row.Presumed))
+			f.afterLooks(s, f.dropVanished)
+			continue
 		}
 		f.charge(s, 0)
 		f.dropLost(s)
 	}
+}
+
+func (f *Fleet) dropVanished(s *share) {
+	f.noteVanished(s, proto.CloneOf(s.row.Presumed))
+	f.charge(s, 0)
+	f.dropLost(s)
 }
 
 // inDoubt reports whether a lost run's job may have completed, if its silent machines lasted.

@@ -65,7 +65,23 @@ func (f *Fleet) AllPresent(lingering []int32, but ...int32) bool {
 func (f *Fleet) KillUnwanted(agent int, unwanted func(job uint64) bool) {
 	p := &f.agents[agent-1]
 	for _, id := range p.forgotten(unwanted) {
-		f.killStray(p, id)
+		if !slices.Contains(p.watched.spared, id) {
+			f.killStray(p, id)
+		}
+	}
+}
+
+// KillUnadopted is KillUnwanted for one job, on every agent.
+func (f *Fleet) KillUnadopted(job uint64) {
+	for _, p := range f.strayOn[job] {
+		f.KillUnwanted(p.number, func(of uint64) bool { return of == job })
+	}
+}
+
+// Spare keeps both from killing a share in an agent's inventory, if it has been told to stop already. Its job's end or next start still does.
+func (f *Fleet) Spare(agent int, state *wire.ShareState) {
+	if w := &f.agents[agent-1].watched; state.Killed && state.FrozenAt == 0 {
+		w.spared = append(w.spared, state.Share)
 	}
 }
 

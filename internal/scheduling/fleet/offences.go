@@ -131,7 +131,12 @@ func (f *Fleet) letOff(nodes []int32) {
 // pardon clears the records of the unfit among some nodes, which an admin has taken charge of.
 func (f *Fleet) pardon(nodes []int32) {
 	for _, n := range nodes {
-		if IsUnfit(f.pool.nodes[n].drained) {
+		if !IsUnfit(f.pool.nodes[n].drained) {
+			continue
+		}
+		if until := f.offencesOf(n).Switching; core.Time(until) > f.env.Now() {
+			f.env.Put(offenceKey(n), &rows.FleetOffences{Switching: until})
+		} else {
 			f.env.Delete(offenceKey(n))
 		}
 	}

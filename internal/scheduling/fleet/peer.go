@@ -47,6 +47,7 @@ type peer struct {
 	lost   map[uint64]*share
 
 	suspicion suspicion
+	watched   watchedStrays
 }
 
 // Connected notes a new session. Nothing changes until the agent's inventory comes.
@@ -96,11 +97,13 @@ func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 		if state = f.screen(s, state); state == nil {
 			continue
 		}
-		if s != nil && !s.row.Kept {
+		// An agent that is told to stop a share which it lacks says that this never started.
+		heeded := func(s *share) bool { return s != nil && (state.Ran || state.Inferred || !s.lacked()) }
+		if heeded(s) && !s.row.Kept {
 			f.hear(s, state)
 			f.progress(s.run)
 		}
-		if lost := p.lost[state.Share]; lost != nil {
+		if lost := p.lost[state.Share]; heeded(lost) {
 			f.hearLost(lost, state)
 		}
 		if state.Phase == wire.ShareState_PHASE_ENDED {
@@ -187,6 +190,7 @@ func (f *Fleet) silence(p *peer) {
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
 	f.hearing.join(p)
 	f.saveSilence(p)
+	f.outwaitStrays(p)
 	f.stirAll(p)
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {

@@ -126,7 +126,7 @@ func (f *Fleet) switchOff(p *peer) {
 	f.takeOut(f.nodesOf(p, func(reason string) bool { return reason == "" }), jobspec.FellSilent+"is being switched off")
 	// If this leader falls, its program may still be running. So may an earlier leader's, whatever becomes of this one.
 	var earlier core.Time
-	for _, n := range f.nodesOf(p, IsUnfit) {
+	for _, n := range f.nodesOf(p, isKeptOut) {
 		earlier = max(earlier, core.Time(f.offencesOf(n).Switching))
 	}
 	now := f.env.Now()
@@ -160,10 +160,10 @@ func (f *Fleet) switchOff(p *peer) {
 	})
 }
 
-// keepOut says what is being done to a silent machine's unfit nodes, none of which may return until a time.
+// keepOut says what is being done to a silent machine's drained nodes, none of which may return until a time.
 func (f *Fleet) keepOut(p *peer, how string, until core.Time) {
 	var reworded []int32
-	for _, n := range f.nodesOf(p, IsUnfit) {
+	for _, n := range f.nodesOf(p, isKeptOut) {
 		record, reason := f.offencesOf(n), f.pool.nodes[n].drained
 		record.Switching = int64(until)
 		f.env.Put(offenceKey(n), record)
@@ -172,4 +172,19 @@ func (f *Fleet) keepOut(p *peer, how string, until core.Time) {
 		}
 	}
 	f.drain(reworded, jobspec.FellSilent+how)
+}
+
+func isKeptOut(reason string) bool { return reason != "" && reason != removedReason }
+
+// BeingSwitchedOff names those of some nodes for which the program may still be running, and which so must not be resumed.
+func (f *Fleet) BeingSwitchedOff(nodes []int32) string {
+	now := f.env.Now()
+	latest := now.Add(f.cluster.PowerOff.Limit + powerPause + core.LeastJump) // Site time may have been put back.
+	return f.shortList(slices.DeleteFunc(slices.Clone(nodes), func(n int32) bool {
+		if !f.cluster.PowerOff.Set() || !isKeptOut(f.pool.nodes[n].drained) {
+			return true
+		}
+		until := core.Time(f.offencesOf(n).Switching)
+		return until <= now || until > latest
+	}))
 }

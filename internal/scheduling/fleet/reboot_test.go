@@ -98,3 +98,28 @@ func TestAnExitThatWasHeardOutlastsAnOldDisk(t *testing.T) {
 		}
 	}
 }
+
+// The agent that comes back has the script's end, or finds nothing of it.
+func TestAScriptsWaitForItsTunnelsIsFreeThoughItsAgentRestarts(t *testing.T) {
+	for _, outcome := range []wire.Outcome{completed, nodeFailure} {
+		w := newWorld(t, newCluster(1, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+		w.fleet.Run(job1).row.Task.Feeds, actors[0].grace = true, time.Hour
+		w.pass(30 * time.Second)
+		actors[0].tell(func(*wire.ShareState) {}) // It is still in touch.
+		w.pass(time.Second)
+		h, state := w.hosts[0], actors[0].state
+		w.cut(h)
+		h.agent = agent.New(h.env, w.cluster, h.number, &rebooted{stubborn{share: state.Share, news: []*wire.ShareState{{
+			Share: state.Share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: state.Started, Stopped: state.Stopped, Ended: state.Stopped,
+			Outcome: outcome, Inferred: outcome == nodeFailure,
+		}}}})
+		w.connectAll()
+		w.pass(5 * time.Second)
+		w.wantEnded(job1, completed)
+		if got := jobspec.Used(1, w.status(job1)); math.Abs(got-3) > 0.2 {
+			t.Errorf("with an account of %v, it is charged %v node-seconds", outcome, got)
+		}
+	}
+}

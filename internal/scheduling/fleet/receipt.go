@@ -2,11 +2,16 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A script that completes on a silent machine leaves a receipt in its working folder. Other agents look for that
@@ -17,6 +22,8 @@ const (
 	lookers      = 5
 	// staleLooks is a lapse after which the looks so far count for nothing.
 	staleLooks = firstLook / 2
+	// lookPatience is the longest that the loss of a share which its agent lacks waits for the looks.
+	lookPatience = 3 * time.Second
 )
 
 // seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
@@ -40,13 +47,13 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 }
 
 // awaitsLooks reports whether a lost share must keep a fence that has passed, because there was no leader to
-// ask in time, or nobody to be asked. Only a run that another cluster could repeat does not wait for somebody.
+// ask in time, or nobody to be asked. Only a job with a choice, which another cluster could repeat, does not wait for somebody.
 func (f *Fleet) awaitsLooks(s *share) bool {
 	r, late := s.run, f.env.Now().Sub(s.nextLook)
 	switch {
 	case s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || len(f.agents) == 1:
 		return false
-	case r.leased() && f.Settled() && f.hearing.inReach == 0:
+	case r.row.Task.Where != "" && f.Settled() && f.hearing.inReach == 0:
 		return false
 	}
 	return s.asks < lookers || late < 0 || late > staleLooks
@@ -67,24 +74,94 @@ func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 }
 
 // mayHaveReceipt reports whether the share may have left one that would spare its job another run.
-func (s *share) mayHaveReceipt() bool {
+func (s *share) mayHaveReceipt() bool { return s.leavesReceipt() && s.agent.state != present }
+
+func (s *share) leavesReceipt() bool {
 	r := s.run
-	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue && s.agent.state != present
+	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue
 }
+
+// lacked reports whether the share, or its true end, was missing from its agent's latest inventory, and awaits the looks.
+func (s *share) lacked() bool { return s.lackedAt != 0 && s.lackedAt == s.agent.welcomedAt }
+
+// untold reports whether only a receipt can tell of the share.
+func (s *share) untold() bool { return s.agent.state == silent || s.lacked() }
 
 // lookForReceipt reports whether any agent could be asked.
 func (f *Fleet) lookForReceipt(s *share) bool {
-	if s.agent.state != silent {
+	if !s.untold() {
 		return false
 	}
 	by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers))
 	if by != nil {
-		blank := agent.BlankReceipt(s.row.Id, s.row.Job, s.run.row.Task, cmp.Or(s.row.Folder, s.run.script))
-		blank.Agent = int32(s.agent.number)
-		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
+		f.askForReceipt(by, s)
 	}
 	s.looks++
 	return by != nil
+}
+
+func (f *Fleet) askForReceipt(by *peer, s *share) {
+	blank := agent.BlankReceipt(s.row.Id, s.row.Job, s.run.row.Task, cmp.Or(s.row.Folder, s.run.script))
+	blank.Agent = int32(s.agent.number)
+	s.unanswered++
+	f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
+}
+
+// lookAtOnce is for when there is no time to take turns.
+func (f *Fleet) lookAtOnce(s *share) {
+	for range min(lookers, len(f.agents)) {
+		f.lookForReceipt(s)
+	}
+}
+
+// worthLooks reports whether a share may have left a receipt that has not been looked for.
+func (s *share) worthLooks() bool {
+	sought := s.lackedAt != 0 || s.row.GivenUp != 0 && s.row.Fence == 0
+	return !sought && s.leavesReceipt() && s.started && !s.hasLeft() && !s.run.pastCaring()
+}
+
+// hearInventory puts off each loss that the agent has only inferred, since the script may have completed and its record not say so.
+func (f *Fleet) hearInventory(p *peer, states []*wire.ShareState) {
+	f.hearAll(p, slices.DeleteFunc(slices.Clone(states), func(end *wire.ShareState) bool {
+		s := f.shareNamed(int32(p.number), end.Share)
+		if s == nil || !end.Inferred || !jobspec.Lost(end.Outcome) || s.row.Kept || s.row.Stopped || s.leftBehind() || !s.worthLooks() {
+			return false
+		}
+		f.lookFirst(s, func() { f.hearAll(p, []*wire.ShareState{end}) })
+		return true
+	}))
+}
+
+// afterLooks writes off a share that its agent's inventory lacks, once any receipt has been looked for.
+func (f *Fleet) afterLooks(s *share, writeOff func(*share)) {
+	switch givenUp := s.row.GivenUp != 0; {
+	case s.lacked(): // Its inferred loss awaits them.
+	case !s.worthLooks():
+		writeOff(s)
+	default:
+		f.lookFirst(s, func() {
+			if givenUp == (s.row.GivenUp != 0) {
+				writeOff(s)
+			}
+		})
+	}
+}
+
+// lookFirst has a share's receipt looked for, and then goes on. Another inventory ends the wait.
+func (f *Fleet) lookFirst(s *share, then func()) {
+	s.lackedAt, s.unanswered = s.agent.welcomedAt, 0
+	s.row.InTouch = proto.Int64(int64(s.lastedInTouch()))
+	f.saveShare(s)
+	s.stalled = s.vouchedFor() // It must not be shown as running meanwhile.
+	s.looked = func() {
+		if s.lacked() && f.shareNamed(int32(s.agent.number), s.row.Id) == s {
+			then()
+			f.reviewSoon(s.run)
+		}
+	}
+	f.timers.Set(&timers.Timer{}, f.env.Now().Add(lookPatience), s.looked)
+	f.askForReceipt(s.agent, s)
+	f.lookAtOnce(s)
 }
 
 // SeekReceipts has those of some nodes looked for, before they are declared dead. It reports whether there may be any.
@@ -98,7 +175,7 @@ func (f *Fleet) SeekReceipts(nodes []int32) (sought bool) {
 		seen[p] = true
 		for _, s := range append(f.sharesOn(p), fencedOn(p)...) {
 			if s.mayHaveReceipt() {
-				f.lookForReceipt(s)
+				f.lookAtOnce(s)
 				sought = true
 			}
 		}
@@ -121,12 +198,23 @@ func (f *Fleet) seekLostReceipt(r *Run) core.Time {
 	return core.Never
 }
 
-// hearReceipt takes one for the silent agent's own word, with its times kept to what can have been.
+// hearReceipt takes the answer to a look, which has no exit if nothing was found.
 func (f *Fleet) hearReceipt(receipt *wire.Receipt) {
 	s := f.shareNamed(receipt.Agent, receipt.Share)
-	if s == nil || s.looks == 0 || s.agent.state != silent || receipt.Exit.GetShare() != s.row.Id {
+	if s == nil || s.looks == 0 || !s.untold() {
 		return
 	}
+	if receipt.Exit.GetShare() == s.row.Id {
+		f.takeReceipt(s, receipt)
+	}
+	s.unanswered--
+	if s.lacked() && s.unanswered == 0 {
+		s.looked()
+	}
+}
+
+// takeReceipt takes one for its agent's own word, with its times kept to what can have been.
+func (f *Fleet) takeReceipt(s *share, receipt *wire.Receipt) {
 	exit, window := agent.Receipted(receipt.Exit), s.row.Window
 	exit.Started = min(max(exit.Started, window.GetOpens()), window.GetCloses())
 	exit.Stopped = max(exit.Stopped, exit.Started)

@@ -35,3 +35,18 @@ func TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat(t *testing.T)
 		})
 	}
 }
+
+func TestOnlyAPieceWithAChoiceLosesItsFenceWhileNobodyCanLookForItsReceipt(t *testing.T) {
+	for _, where := range []string{"", "ash:1"} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		plot{piece: true, limit: time.Minute}.begin(w, withActors(w))
+		w.pass(2 * time.Second)
+		w.fleet.runs[job1].row.Task.Where = where
+		w.cut(w.hosts[0])
+		w.cut(w.hosts[1])
+		w.pass(time.Hour)
+		if fenced := w.status(job1).Fence != 0; fenced != (where == "") {
+			t.Errorf("with the choice %q, fenced is %v", where, fenced)
+		}
+	}
+}

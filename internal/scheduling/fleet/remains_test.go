@@ -99,3 +99,38 @@ func TestNodesThatWereFreedWithNoWordOfTheirScriptAreChargedAsLongAsItRan(t *tes
 	w.pass(time.Second)
 	w.wantCharge(2 * 40)
 }
+
+func TestNodesThatAreHeardOnlyAfterTheLimitAreChargedForTheirScriptsGrace(t *testing.T) {
+	for name, first := range map[string]int{"the script's is heard first": 0, "the other is heard first": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			plot{limit: 12 * time.Second, graces: [3]time.Duration{4 * time.Second}}.begin(w, withActors(w))
+			w.pass(10 * time.Second)
+			w.cut(w.hosts[0])
+			w.cut(w.hosts[1])
+			w.pass(20 * time.Second)
+			w.connect(w.hosts[first])
+			w.pass(time.Second)
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantCharge(2 * 16)
+		})
+	}
+}
+
+func TestANodeThatIsHeardLongAfterTheLimitIsNotChargedForADeadOne(t *testing.T) {
+	w := newWorld(t, newCluster(3, 1, 1))
+	plot{limit: 20 * time.Second}.begin(w, withActors(w))
+	w.pass(2 * time.Second)
+	for _, h := range w.hosts {
+		w.cut(h)
+	}
+	w.pass(40 * time.Second)
+	w.connect(w.hosts[1])
+	w.pass(time.Second)
+	w.connect(w.hosts[0])
+	w.pass(3 * time.Minute)
+	if used := w.status(job1).GetNodeSeconds(); used < 40 || used > 43 {
+		t.Errorf("it is charged %g node-seconds for two nodes' 20 s and one's 2 s", used)
+	}
+}

@@ -16,12 +16,29 @@ import (
 // Restore returns what a row of a backup becomes, if it is kept.
 func Restore(key core.Key, value []byte, now core.Time) ([]byte, error) {
 	row, err := RunOf(key, value)
-	if err != nil || !row.GetScripted() {
+	if err != nil || row == nil {
 		return value, err
 	}
-	row.Restored = true
-	skipSignals(row, row.Status, now)
+	for _, v := range row.Vacancies {
+		v.Restored = true
+	}
+	if row.Scripted {
+		row.Restored = true
+		skipSignals(row, row.Status, now)
+	}
 	return proto.Marshal(row)
+}
+
+// renewVacancies begins the waits of a backup's again, since they may have been filled.
+func (f *Fleet) renewVacancies() {
+	for _, r := range f.loaded {
+		for _, v := range r.row.Vacancies {
+			if v.Restored {
+				v.Restored, v.Due = false, max(v.Due, int64(f.env.Now().Add(mendPatience)))
+				f.save(r)
+			}
+		}
+	}
 }
 
 // AwaitsOrder reports whether a row is a replacement's that had yet to be told to start. A restore drops it: if it did, it is found.

@@ -98,6 +98,11 @@ func (r *Run) FalseStarts() uint32 { return r.row.Task.FalseStarts }
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
 func (r *Run) decided() bool { return r.row.Stop != nil }
 
+// delivers reports whether the run's script has completed, and its end may be waiting for its tunnels.
+func (r *Run) delivers() bool {
+	return r.row.Task.GetFeeds() && r.Status.Outcome == wire.Outcome_OUTCOME_COMPLETED
+}
+
 // size counts the shares and bundles that are left.
 func (r *Run) size() int { return len(r.shares) + len(r.bundles) }
 
@@ -211,6 +216,9 @@ func (f *Fleet) Extend(id RunID, lease time.Duration) {
 // being alone, if it turns out that none of it had started.
 func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
 	r := f.runs[id]
+	if r != nil && r.delivers() && r.lead != nil {
+		f.sendKill(r.lead.agent, r.lead.row.Id, outcome)
+	}
 	if r == nil || r.decided() {
 		return
 	}

@@ -22,7 +22,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 		task := r.row.Task
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}
 		order.Task.Warning, order.Task.Grace, order.Task.NoRequeue = r.script.Warning, task.Grace, task.NoRequeue
-		order.Task.Booked, order.Task.OnNodeLoss = task.Booked, task.OnNodeLoss
+		order.Task.Booked, order.Task.OnNodeLoss, order.Task.Account = task.Booked, task.OnNodeLoss, task.Account
 		if first := s.row.Nodes[0]; f.pool.nodes[first].has[1] {
 			order.ForEpilog = f.describeJob(r.ID, task, []int32{first})
 			order.ForEpilog.Setting.Nodes, order.ForEpilog.Setting.Dir = r.Status.Nodes, r.script.Dir

@@ -39,6 +39,11 @@ type share struct {
 	// Asks counts those of the latest for which there was an agent.
 	looks, asks int
 	nextLook    core.Time
+	// lackedAt is when an inventory first lacked it, if it was then looked for.
+	// Looked writes it off, once none of those looks is unanswered.
+	lackedAt   core.Time
+	unanswered int
+	looked     func()
 	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
 	// port was found free as a recruit was armed.

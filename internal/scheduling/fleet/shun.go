@@ -4,15 +4,17 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
 // One user's streak of failures may as well come of bad inputs, so it must cost nobody else a node. But if the same script
-// fares well on a like machine, that user's ordinary jobs of one node with that script shun this one for a while. A streak on
-// a second machine points to the inputs after all, and ends that.
+// fares well on a like machine, that user's ordinary jobs of one node with that script shun this one for a while. Streaks on
+// more than a few machines point to the inputs after all, and end that.
 const shunFor = 2 * time.Minute
 
 // A strain is the ordinary jobs of one user that have the same script.
@@ -67,13 +69,9 @@ func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
 	if len(now.failed) < streakLength {
 		return
 	}
-	for other, e := range all.last { //nolint:gocritic // any will do
-		if other != p && e.strain == own && len(e.failed) == streakLength {
-			maps.DeleteFunc(all.until[own.user], func(s shun, _ core.Time) bool { return s.script == own.script })
-			return
-		}
-	}
-	if f.strainFaresWell(r, own, p) {
+	if all.streaksOf(own) > max(1, aFewOf(f.machinesOfClass(now.class))) {
+		maps.DeleteFunc(all.until[own.user], func(s shun, _ core.Time) bool { return s.script == own.script })
+	} else if f.strainFaresWell(r, own, p) {
 		if all.until[own.user] == nil {
 			all.until[own.user] = map[shun]core.Time{}
 		}
@@ -81,17 +79,37 @@ func (f *Fleet) followStrain(s *share, end *wire.ShareState) {
 	}
 }
 
+// streaksOf counts the machines whose last scripts were a streak of a strain's.
+func (all *shunning) streaksOf(own strain) (count int) {
+	for _, e := range all.last { //nolint:gocritic // a sum
+		if e.strain == own && len(e.failed) == streakLength {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *Fleet) machinesOfClass(class int) (count int) {
+	for i := range f.cluster.Agents {
+		if slices.ContainsFunc(f.cluster.Agents[i].Nodes, func(n int) bool { return f.cluster.Nodes[n].Class == class && !f.cluster.Nodes[n].Removed }) {
+			count++
+		}
+	}
+	return count
+}
+
 // strainFaresWell reports whether a run's script has just completed on another machine, or has run there for the whole of a suspect's streak.
+// It may be anybody's, since fair-share gives the free node to the user who has no other.
 func (f *Fleet) strainFaresWell(of *Run, own strain, suspect *peer) bool {
 	since, class := f.unfit.shunning.last[suspect].failed[0], f.unfit.shunning.last[suspect].class
 	for _, r := range f.runs { //nolint:gocritic // any will do
 		elsewhere := r.lead != nil && r.lead.agent != suspect && f.classOf(r.lead) == class
-		if elsewhere && r.script != nil && r.Status.Started != 0 && core.Time(r.Status.Started) < since && !r.over() && r.row.Task.User == own.user && r.script.Text == of.script.Text {
+		if elsewhere && r.script != nil && r.Status.Started != 0 && core.Time(r.Status.Started) < since && !r.over() && r.script.Text == of.script.Text {
 			return true
 		}
 	}
 	for _, e := range f.unfit.shunning.last { //nolint:gocritic // any will do
-		if e.strain == own && e.class == class && e.completed != 0 && f.env.Now() < e.completed.Add(shunFor) {
+		if e.script == own.script && e.class == class && e.completed != 0 && f.env.Now() < e.completed.Add(shunFor) {
 			return true
 		}
 	}
@@ -109,10 +127,10 @@ func (f *Fleet) ShunsAny(user string) bool {
 	return all[user] != nil
 }
 
-// Shunned returns a host list of the nodes that such a job shuns.
-func (f *Fleet) Shunned(task *wire.Task) string {
+// Avoided returns a host list of the nodes that such a job excludes or shuns. It shuns none if that would leave it no node.
+func (f *Fleet) Avoided(task *wire.Task, piece *tuttiv1.Piece) string {
 	if task.Script == nil || !f.ShunsAny(task.User) {
-		return ""
+		return task.Exclude
 	}
 	var nodes []int32
 	own := strainOf(task.User, task.Script.Text)
@@ -121,5 +139,20 @@ func (f *Fleet) Shunned(task *wire.Task) string {
 			nodes = append(nodes, f.nodesOf(s.agent, func(string) bool { return true })...)
 		}
 	}
-	return f.hostList(f.inOrder(nodes))
+	if list := strings.TrimPrefix(task.Exclude+","+f.hostList(f.inOrder(nodes)), ","); nodes != nil && f.leavesANode(piece, list) {
+		return list
+	}
+	return task.Exclude
+}
+
+// leavesANode reports whether one outside a host list suits a piece, and is up and not drained.
+func (f *Fleet) leavesANode(piece *tuttiv1.Piece, list string) bool {
+	classes, excluded := f.cluster.Matching(piece), f.excluded(list)
+	for n := range f.pool.nodes {
+		node := &f.pool.nodes[n]
+		if node.bin.open && !node.down && node.drained == "" && slices.Contains(classes, int32(f.cluster.Nodes[n].Class)) && !slices.Contains(excluded, int32(n)) {
+			return true
+		}
+	}
+	return false
 }

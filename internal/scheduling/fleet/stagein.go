@@ -54,6 +54,10 @@ func (f *Fleet) loadStaging(row *rows.FleetStaging) error {
 		f.loadEpilogs(row)
 		return nil
 	}
+	if row.UnplacedLimit != 0 {
+		f.noteUnplaced(row.Job, time.Duration(row.UnplacedLimit), row.Layouts)
+		return nil
+	}
 	st := f.openStageIn(row.Job, row.Berth)
 	st.row = row
 	for _, n := range row.Nodes {
@@ -86,7 +90,7 @@ func (f *Fleet) noteStaging(st *stageIn, n int32, g grant) {
 	if node := &f.pool.nodes[n]; !slices.Contains(node.stageIns, st) {
 		node.stageIns = append(node.stageIns, st)
 	}
-	st.running[n] = g
+	st.running[n], f.pool.nodes[n].stagedFor = g, st.row.Berth
 }
 
 // wants reports whether a node's stage-in is still of use to its job.

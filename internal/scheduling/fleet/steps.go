@@ -45,7 +45,9 @@ type readiness struct {
 	since core.Time
 	// inProlog marks one that was dismissed in its prolog, from which since then counts.
 	inProlog bool
-	berth    *Berth
+	// halted marks one that counts as tidying only until its agent has stopped its stage-in.
+	halted bool
+	berth  *Berth
 	// listed is the last berth to have put it in its list, until that finds it gone.
 	listed *Berth
 	guest  guest
@@ -54,6 +56,8 @@ type readiness struct {
 	stageIns []*stageIn
 	after    uint64
 	debt     *debt
+	// stagedFor is the berth or recruit of its latest stage-in.
+	stagedFor uint64
 	// mayTidyFor has the jobs whose epilogs an earlier leader knew to be due on it, until this one hears of it.
 	mayTidyFor []uint64
 	// lastRun is the one that it has left, until it is dismissed.
@@ -142,7 +146,7 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 	node, b := &f.pool.nodes[n], f.berths[steps.Berth]
 	switch {
-	case steps.Step == idle || steps.Step == tidying:
+	case steps.Step == idle || steps.Step == tidying || steps.Step == used && node.halted:
 		f.setStep(n, steps.Step)
 	case node.step == tidying && node.share == nil: // It is from before its dismissal.
 	case b != nil && node.berth == b:
@@ -164,6 +168,7 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 	if step != node.step {
 		node.step, node.since, node.inProlog = step, f.env.Now(), false
 	}
+	node.halted = false
 	f.tidyChanged = f.tidyChanged || step == tidying || f.untidy[n]
 	if delete(f.untidy, n); step == tidying {
 		f.untidy[n] = true
@@ -217,6 +222,7 @@ func (f *Fleet) handBack(s *share) {
 // DismissLoose is called before the plan is brought up to date.
 func (f *Fleet) DismissLoose() {
 	f.putOff = slices.DeleteFunc(f.putOff, func(n int32) bool {
+		f.rejoinStageIn(n)
 		waits := f.awaitsLaterAttempt(n)
 		if !waits {
 			f.loose = append(f.loose, n)
@@ -228,6 +234,7 @@ func (f *Fleet) DismissLoose() {
 	}
 	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
 		node := &f.pool.nodes[n]
+		f.rejoinStageIn(n)
 		if f.awaitsLaterAttempt(n) {
 			f.putOffEpilog(n)
 			return true
@@ -238,6 +245,7 @@ func (f *Fleet) DismissLoose() {
 	f.loose = nil
 	for _, n := range loose {
 		node := &f.pool.nodes[n]
+		node.halted = f.leavesStageIn(n)
 		// The rest of a prolog counts from its beginning.
 		node.inProlog = node.step == inProlog
 		if node.step, f.untidy[n], f.tidyChanged = tidying, true, true; !node.inProlog {
@@ -252,11 +260,16 @@ func (f *Fleet) DismissLoose() {
 	})
 }
 
-// sendDismissals gives an agent one order for each exit code of the scripts that last used some of its nodes.
+// sendDismissals gives an agent one order for each exit code of the scripts that last used some of its nodes, and one for the halted.
 func (f *Fleet) sendDismissals(p *peer, nodes []int32) {
 	byCode := map[int32][]int32{}
+	var halted []int32
 	for _, n := range nodes {
 		node, code := &f.pool.nodes[n], int32(0)
+		if node.halted {
+			halted = append(halted, n)
+			continue
+		}
 		if node.share != nil {
 			node.lastRun = node.share.run
 		}
@@ -264,6 +277,9 @@ func (f *Fleet) sendDismissals(p *peer, nodes []int32) {
 			code = r.Status.ExitCode
 		}
 		node.lastRun, byCode[code] = nil, append(byCode[code], n)
+	}
+	if halted != nil {
+		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: halted, Halt: true}}})
 	}
 	for _, code := range slices.Sorted(maps.Keys(byCode)) {
 		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: byCode[code], ExitCode: code}}})
@@ -295,9 +311,9 @@ func (f *Fleet) Tidying() (nodes []TidyingNode) {
 // aside counts by class the nodes that are in service, and are kept from being free only by their step.
 func (f *Fleet) aside() []int32 {
 	counts := make([]int32, len(f.taken))
-	if len(f.berths)+len(f.untidy) > 0 {
+	if len(f.berths)+len(f.untidy)+len(f.putOff) > 0 {
 		for i, n := range f.cluster.Nodes {
-			if node := &f.pool.nodes[i]; node.step != idle && f.mayJoin(int32(i)) {
+			if node := &f.pool.nodes[i]; node.step != idle && f.isSound(int32(i)) {
 				counts[n.Class]++
 			}
 		}

@@ -22,6 +22,8 @@ type trace struct {
 	epilogs  map[int32]bool
 	// saved has the nodes of those epilogs that a new leader would know of.
 	saved []int32
+	// unplaced is the limit of a stage-in that may be on any node, or zero.
+	unplaced time.Duration
 	// held has the berths that wait to stage in.
 	held  []*Berth
 	timer timers.Timer
@@ -38,7 +40,10 @@ func (f *Fleet) traceOf(job uint64) *trace {
 // StagesAstray reports whether a stage-in that a job no longer wants may be running.
 func (f *Fleet) StagesAstray(job uint64) bool {
 	t := f.traces[job]
-	return t != nil && slices.ContainsFunc(t.stageIns, func(st *stageIn) bool {
+	if t == nil {
+		return false
+	}
+	return t.unplaced > 0 || slices.ContainsFunc(t.stageIns, func(st *stageIn) bool {
 		for n := range st.running { //nolint:gocritic // any will do
 			if !f.wants(st, n) {
 				return true
@@ -61,6 +66,16 @@ func (f *Fleet) Lingers(job uint64) bool {
 	return f.StagesAstray(job)
 }
 
+// AnyLingers reports whether that is so of any of some jobs.
+func (f *Fleet) AnyLingers(among func(job uint64) bool) bool {
+	for job := range f.traces { //nolint:gocritic // any will do
+		if among(job) && f.Lingers(job) {
+			return true
+		}
+	}
+	return false
+}
+
 // TakeLeft returns the jobs that may have ceased to linger since the last call.
 func (f *Fleet) TakeLeft() (jobs []uint64) {
 	jobs, f.left = f.left, nil
@@ -74,12 +89,16 @@ func (f *Fleet) AnyLeft() bool { return f.left != nil }
 func (f *Fleet) hearTraces(p *peer, n int32, steps *wire.NodeSteps, inventory bool) {
 	node := &f.pool.nodes[n]
 	if crossed := !inventory && steps.GetStep() == prepared; !steps.GetStages() && !crossed {
+		f.ruleOutUnplaced(n)
+		delete(f.unrecorded, n)
 		for _, st := range slices.Clone(node.stageIns) {
 			if machine := st.running[n].machine; machine == p.whereabouts() || machine == [2]uint64{} {
 				f.stopStaging(st, n)
 				f.reviewTraceSoon(f.traces[st.row.Job])
 			}
 		}
+	} else if inventory {
+		f.noteUnrecorded(n, steps)
 	}
 	if steps.GetStep() != used {
 		node.debt = nil
@@ -162,12 +181,16 @@ func (f *Fleet) reviewTrace(t *trace) {
 		}
 		return over
 	})
+	if t.unplaced > 0 && (len(f.unsearched) == 0 || passed(f.surelyAfter(f.ledSince, t.unplaced+core.KillGrace))) {
+		t.unplaced = 0
+		f.env.Delete(unplacedKey(t.job))
+	}
 	f.saveEpilogs(t)
 	f.timers.Stop(&t.timer)
 	if next != core.Never {
 		f.timers.Set(&t.timer, next.Add(t.rest()), func() { f.reviewTrace(t) })
 	}
-	if len(t.stageIns)+len(t.epilogs) == 0 {
+	if len(t.stageIns)+len(t.epilogs) == 0 && t.unplaced == 0 {
 		delete(f.traces, t.job)
 	}
 	if !f.StagesAstray(t.job) {

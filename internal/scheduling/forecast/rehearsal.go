@@ -52,6 +52,8 @@ type Queued struct {
 	NotBefore, Length int64
 	// Passing is set for one that is only asked about, and so takes no nodes from the rest.
 	Passing bool
+	// Keep, unless it is nil, takes the room that it keeps before NotBefore.
+	Keep func(line *plan.Timeline, now int64)
 	// reserved is its start in the last pass that reached it.
 	reserved int64
 }
@@ -171,6 +173,9 @@ func (r *Rehearsal) reach(jobs []Queued) int {
 // place gives a job its earliest room in the line, or returns Never.
 func (r *Rehearsal) place(job Queued, length int64) (at int64, take []int32) {
 	r.Work++
+	if job.Keep != nil {
+		job.Keep(&r.line.Timeline, r.now)
+	}
 	at, ok := r.line.Find(job.Needs, max(r.now, job.NotBefore), r.began+int64(longestWait*time.Second), length)
 	if !ok {
 		return plan.Never, nil

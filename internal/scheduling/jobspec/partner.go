@@ -78,6 +78,7 @@ func CopyScriptAcross(piece *tuttiv1.Piece) {
 	for _, option := range piece.Or {
 		if SharesAcross(piece, option) {
 			option.Script = changed(piece.Script, option.Script.GetEnv())
+			option.PrepareLimit = cmp.Or(option.PrepareLimit, piece.PrepareLimit)
 		}
 	}
 }

@@ -67,6 +67,8 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 	if task.Script == nil {
 		return
 	}
+	task.Feeds = task.Abroad && (!task.Service || task.Waits) &&
+		slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other != piece && other.Service })
 	named := slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other.Name != "" })
 	for i, other := range spec.Pieces {
 		if named {

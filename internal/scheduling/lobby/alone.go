@@ -121,7 +121,10 @@ func (l *Lobby) Overtaken(id uint64, attempt uint32) *rows.Ticket {
 		if !seated(t) {
 			a.inside++
 		}
-		l.openArray(a)
+		if a.detains(t) {
+			l.openArray(a)
+			t.Detached = true
+		}
 	}
 	t.Hold, t.After, t.Outside = 0, nil, 0
 	if t.Restored != 0 {

@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,7 +88,7 @@ func (a *array) full() bool { return a.row.Throttle > 0 && a.inside >= a.row.Thr
 // seat lets in a task that is not inside, if it can, and marks its new ticket to match.
 func (a *array) seat(t *rows.Ticket) {
 	switch {
-	case len(a.row.After) > 0, len(t.After) > 0:
+	case a.detains(t), len(t.After) > 0:
 		t.Outside = tuttiv1.Cause_CAUSE_DEPENDENCY
 	case t.Hold != 0 || a.full():
 		t.Outside = tuttiv1.Cause_CAUSE_THROTTLE
@@ -119,7 +120,7 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 // fill lets in as many tasks as the throttle allows, lowest index first. A chore puts that off until its end.
 func (l *Lobby) fill(a *array) {
 	until, last := a.inside+tasksPerSlice, a.next+4*tasksPerSlice
-	for ; len(a.row.After) == 0 && len(a.row.Chores) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
+	for ; len(a.row.Chores) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
 		if a.inside == until || a.next == last {
 			l.timers.Set(&a.refill, l.env.Now().Add(endsPause), func() { l.fill(a) })
 			return
@@ -130,7 +131,7 @@ func (l *Lobby) fill(a *array) {
 
 func (l *Lobby) letInNext(a *array) {
 	id := jobspec.TaskID(a.row.Id, a.next)
-	if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 && len(job.Ticket.After) == 0 {
+	if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 && len(job.Ticket.After) == 0 && !a.detains(job.Ticket) {
 		l.reseat(a, id, job)
 	}
 }
@@ -138,7 +139,7 @@ func (l *Lobby) letInNext(a *array) {
 // fillBefore gives the seats that have come free during a chore to the tasks before a place. The
 // chore's next slice would otherwise have them.
 func (l *Lobby) fillBefore(a *array, place int) {
-	for ; a.row.Throttle > 0 && len(a.row.After) == 0 && !a.full() && a.next < place; a.next++ {
+	for ; a.row.Throttle > 0 && !a.full() && a.next < place; a.next++ {
 		l.letInNext(a)
 	}
 }
@@ -176,9 +177,12 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 	l.tellEnd(a.row.Id, worst(a.row.Over))
 }
 
-func (l *Lobby) cancelArray(a *array, reason string) {
-	if l.arrays[a.row.Id] == a && !a.has(rows.Chore_KIND_CANCEL) {
-		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CANCEL, Reason: reason})
+func (l *Lobby) cancelArray(a *array, reason string, forDependency bool) {
+	covers := func(c *rows.Chore) bool {
+		return c.Kind == rows.Chore_KIND_CANCEL && (forDependency || !c.ForDependency)
+	}
+	if l.arrays[a.row.Id] == a && !slices.ContainsFunc(a.row.Chores, covers) {
+		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CANCEL, Reason: reason, ForDependency: forDependency})
 	}
 }
 

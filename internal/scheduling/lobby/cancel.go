@@ -60,7 +60,7 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 		if unfinished {
 			l.host.Cancel(id, cancelledBy(by.user))
 		} else if a := l.arrays[id]; a != nil {
-			l.cancelArray(a, cancelledBy(by.user))
+			l.cancelArray(a, cancelledBy(by.user), false)
 		}
 	}, nil
 }

@@ -120,7 +120,7 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 		}
 		id := jobspec.TaskID(a.row.Id, place)
 		switch job, ok := l.changeable(id); {
-		case !ok:
+		case !ok, chore.ForDependency && job.Ticket.Detached:
 		case chore.Kind == rows.Chore_KIND_CANCEL:
 			l.host.Cancel(id, chore.Reason)
 		case chore.Kind == rows.Chore_KIND_RESEAT:

@@ -44,8 +44,6 @@ func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
 		}
 	} else if job, ok := l.changeable(request.Id); !ok || job.Begun || job.Fenced {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to change what it waits for", request.Id)
-	} else if a := l.arrays[job.Ticket.GetArray()]; a != nil && len(a.row.After) > 0 {
-		return connect.Errorf(connect.CodeFailedPrecondition, "job %d waits with the rest of array %d: change what the whole array waits for", request.Id, a.row.Id)
 	}
 	return l.affords(l.ownerOf(request.Id), afterWeight(request.After))
 }
@@ -61,13 +59,14 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 	unmet := l.unmet(after)
 	if a := l.arrays[id]; a != nil {
 		a.spec = proto.CloneOf(l.specOf(a))
-		a.spec.After = after
+		a.spec.After, a.row.Overtaken = after, false
 		l.saveSpec(a)
 		l.setArrayAfter(a, unmet)
 	} else {
 		job, _ := l.host.Live(id)
 		job.Ticket = revised(job.Ticket)
 		job.Ticket.After, job.Ticket.Asked = unmet, &tuttiv1.Dependencies{After: after}
+		job.Ticket.Detached = job.Ticket.Array != 0
 		l.names[id] = after
 		l.host.Note(id, "set to wait for "+cmp.Or(jobspec.FormatAfter(after...), "nothing")+" by "+by)
 		l.retick(id, job)
@@ -75,13 +74,17 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 	l.awaitAll(id, unmet)
 }
 
-// dropAfter leaves a task with only its array's dependencies. It is seated once those are met.
+// dropAfter leaves a task with only its array's dependencies, unless it may have started.
 func (l *Lobby) dropAfter(id uint64) {
-	if job, _ := l.host.Live(id); len(job.Ticket.After) > 0 || job.Ticket.Asked != nil {
-		t := revised(job.Ticket)
-		t.After, t.Asked = nil, nil
+	if job, _ := l.host.Live(id); !job.Begun && !job.Fenced && (len(job.Ticket.After) > 0 || job.Ticket.Asked != nil) {
+		job.Ticket = revised(job.Ticket)
+		job.Ticket.After, job.Ticket.Asked, job.Ticket.Detached = nil, nil, false
 		delete(l.names, id)
-		l.host.SetTicket(id, t)
+		if job.Ticket.Outside == tuttiv1.Cause_CAUSE_DEPENDENCY {
+			l.host.SetTicket(id, job.Ticket) // It is seated in its turn, with the others.
+		} else {
+			l.retick(id, job)
+		}
 	}
 }
 
@@ -106,6 +109,9 @@ func (l *Lobby) setArrayAfter(a *array, unmet []*tuttiv1.Dependency) {
 		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
 	}
 }
+
+// detains reports whether its dependencies keep a task out.
+func (a *array) detains(t *rows.Ticket) bool { return len(a.row.After) > 0 && !t.Detached }
 
 // stuck reports whether one of its dependencies can never be met. That one is the first.
 func (a *array) stuck() bool { return len(a.row.After) > 0 && a.row.After[0].Failed }

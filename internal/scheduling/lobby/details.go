@@ -75,7 +75,10 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 		response := q.response(ids)
 		response.Expired = expired
 		for _, job := range response.Jobs {
-			job.Unmet, job.ArrayId, job.Proposed = waits[job.Id].GetAfter(), waits[job.Id].GetArray(), proposed[job.Id]
+			job.Unmet, job.Proposed = waits[job.Id].GetAfter(), proposed[job.Id]
+			if !waits[job.Id].GetDetached() {
+				job.ArrayId = waits[job.Id].GetArray()
+			}
 		}
 		if err != nil || proto.Size(response) > maxDetails {
 			return nil, connect.NewError(connect.CodeResourceExhausted, errTooLong.Error())

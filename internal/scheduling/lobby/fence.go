@@ -29,6 +29,8 @@ type restoreFence struct {
 	timer timers.Timer
 	// unheard has the clusters that the parent waits for.
 	unheard []int
+	// reprieved has the jobs and arrays whose dependencies are to be looked at again once it is lifted.
+	reprieved []uint64
 }
 
 func (f *restoreFence) load(value []byte) error {
@@ -78,8 +80,26 @@ func (l *Lobby) LiftFence() {
 	if l.group != core.ParentGroup {
 		l.host.Tell(core.ParentGroup, &wire.JobNews{Fenced: new(false)})
 	}
+	for _, id := range l.fence.reprieved {
+		if a := l.arrays[id]; a != nil {
+			l.awaitAll(id, a.row.After)
+		} else if job, ok := l.changeable(id); ok {
+			l.awaitAll(id, job.Ticket.GetAfter())
+		}
+	}
+	l.fence.reprieved = nil
 	l.host.Resume()
 	l.Recheck()
+}
+
+// reprieve puts off the cancel of a job or array whose dependency has failed, and reports that, if it may be
+// running all the same. It could have been given others after the backup, and only its machines would know.
+func (l *Lobby) reprieve(id uint64) bool {
+	mayRun := l.fence.covers(id) && l.mayHaveLostJobs()
+	if mayRun {
+		l.fence.reprieved = append(l.fence.reprieved, id)
+	}
+	return mayRun
 }
 
 func (l *Lobby) askOfFence(neighbour int) {

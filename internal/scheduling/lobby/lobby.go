@@ -159,7 +159,7 @@ type Lobby struct {
 
 	records Records
 	expiry  expiry
-	// names has the dependencies of the live jobs, if the site has a keep.
+	// names has the dependencies of the live jobs.
 	names map[uint64][]*tuttiv1.Dependency
 
 	env    core.SchedulerEnv
@@ -190,6 +190,8 @@ type Lobby struct {
 	sweeps    sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
+	// shelved has those of other schedulers' jobs that were said to be lost.
+	shelved map[uint64]*watch
 	// ends lists the watches whose end is yet to be passed on. That, or reseating, has gone on since behindSince.
 	ends        []*watch
 	behindSince core.Time
@@ -206,6 +208,7 @@ type Lobby struct {
 	turns   turns
 	recheck recheck
 	bygones bygones
+	inquest inquest
 }
 
 // New returns the lobby of a group's scheduler, which must run the timers.
@@ -216,7 +219,8 @@ func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, ho
 		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{}, echoes: map[uint64]*echo{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
-		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
+		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, shelved: map[uint64]*watch{},
+		known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
 	}
 }
 
@@ -265,6 +269,7 @@ func (l *Lobby) Start() {
 	l.resumeSweeps()
 	l.startFence()
 	l.resumeSetback()
+	l.startInquest()
 	l.History.Start(l.host.LastID())
 	l.awaitRound()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
@@ -31,14 +32,20 @@ func (b bygone) proves(d *tuttiv1.Dependency) bool {
 		b.kind == tuttiv1.Dependency_KIND_SINGLETON && d.Kind == b.kind
 }
 
-// openArray follows the finding of one of its tasks.
+// openArray follows the finding of a task that it detains.
 func (l *Lobby) openArray(a *array) {
-	if len(a.row.After) == 0 {
+	l.noteMet(a.row.After)
+	// Other schedulers still know how their own jobs stand. The array may have ceased to wait for those, though.
+	rest := slices.DeleteFunc(slices.Clone(a.row.After), func(d *tuttiv1.Dependency) bool { return core.GroupOf(d.Job) == l.group })
+	if len(rest) > 0 && !a.row.Overtaken {
+		a.row.Overtaken = true
+		l.save(a)
+	}
+	if len(rest) == len(a.row.After) {
 		return
 	}
-	l.noteMet(a.row.After)
 	// The chore must wait for a later batch, since that task is still being adopted.
-	a.row.After, a.row.Chores = nil, append(a.row.Chores, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
+	a.row.After, a.row.Chores = rest, append(a.row.Chores, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
 	l.save(a)
 	if len(a.row.Chores) == 1 {
 		l.lineUp(a)
@@ -90,7 +97,7 @@ func (l *Lobby) setBygoneApart(gone bygone) {
 		noteProven(job.Ticket.GetAfter())
 		if job.Ticket.GetRestored() == heldAfterRestore {
 			t := revised(job.Ticket)
-			SetApart(t, "a job that waited for it has begun since the backup that was restored")
+			SetApart(t, "a job that waited for it shows that it has ended since the backup that was restored")
 			l.host.SetTicket(id, t)
 		}
 	}

@@ -69,15 +69,20 @@ func namedBy(lists [][]*tuttiv1.Dependency, arrays []uint64, archive core.Archiv
 	return slices.Sorted(maps.Keys(ids)), nil
 }
 
-// askNames adds what every scheduler names to the round's jobs that stay, and then calls done. It waits for as long as any is away.
-func (l *Lobby) askNames(r *round, done func()) {
-	n := &naming{token: l.env.Random(), silent: []int{core.ParentGroup}, done: done}
+// otherLobbies returns the site's other groups that have jobs of their own.
+func (l *Lobby) otherLobbies() []int {
+	groups := []int{core.ParentGroup}
 	for _, cluster := range l.site.Clusters {
 		if cluster.Slurm == nil {
-			n.silent = append(n.silent, cluster.Group)
+			groups = append(groups, cluster.Group)
 		}
 	}
-	n.silent = slices.DeleteFunc(n.silent, func(group int) bool { return group == l.group })
+	return slices.DeleteFunc(groups, func(group int) bool { return group == l.group })
+}
+
+// askNames adds what every scheduler names to the round's jobs that stay, and then calls done. It waits for as long as any is away.
+func (l *Lobby) askNames(r *round, done func()) {
+	n := &naming{token: l.env.Random(), silent: l.otherLobbies(), done: done}
 	r.naming = n
 	l.named(l.group, func(ids []uint64, err error) {
 		if err != nil {
@@ -121,6 +126,8 @@ func (l *Lobby) hearNaming(m *wire.JobNews_Naming) {
 	switch {
 	case int(m.To) != l.group:
 		l.host.Tell(l.toward(int(m.To)), &wire.JobNews{Naming: m})
+	case m.Restored:
+		l.hearOfMet(m)
 	case !m.Answered:
 		l.answerNaming(m)
 	case r != nil && r.naming != nil && r.naming.token == m.Token && slices.Contains(r.naming.silent, from):

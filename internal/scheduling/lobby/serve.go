@@ -94,7 +94,9 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 	}
 	if next != nil && !Open(next.Ticket) {
 		t := revised(next.Ticket)
-		t.After = slices.Concat(a.row.After, t.After)
+		if a.detains(t) {
+			t.After = slices.Concat(a.row.After, t.After)
+		}
 		cause, reason := why(t)
 		s.Cause, s.Reason = cause, reason+"; "+s.Reason
 	}

@@ -42,9 +42,15 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 
 // passOn has an end passed on, if anyone awaits it.
 func (l *Lobby) passOn(end *wire.JobNews_End) {
+	if !end.Lost {
+		l.unshelve(end.Job)
+	}
 	w := l.watches[end.Job]
 	if w == nil || w.end != nil {
 		return
+	}
+	if end.Lost {
+		l.shelve(end.Job, w)
 	}
 	w.end = end
 	l.ends = append(l.ends, w)
@@ -107,7 +113,9 @@ func (l *Lobby) settle(id uint64) (work int) {
 	}
 	switch rest, failure := l.cross(id, after, l.sweeps.canceller(id, job.User), job.Ticket.KeepWaiting); {
 	case failure != "":
-		l.host.Cancel(id, failure)
+		if !l.reprieve(id) {
+			l.host.Cancel(id, failure)
+		}
 	case !slices.Equal(rest, after):
 		job.Ticket = revised(job.Ticket)
 		job.Ticket.After = rest
@@ -119,9 +127,11 @@ func (l *Lobby) settle(id uint64) (work int) {
 func (l *Lobby) settleArray(a *array) (work int) {
 	work = afterPerJob + len(a.row.After)
 	spec := l.outlineOf(a)
-	switch rest, failure := l.cross(a.row.Id, a.row.After, l.sweeps.canceller(a.row.Id, spec.User), spec.KeepWaiting); {
+	switch rest, failure := l.cross(a.row.Id, a.row.After, l.sweeps.canceller(a.row.Id, spec.User), spec.KeepWaiting || a.row.Overtaken); {
 	case failure != "":
-		l.cancelArray(a, failure)
+		if !l.reprieve(a.row.Id) {
+			l.cancelArray(a, failure, true)
+		}
 		return work + afterPerJob*int(a.row.Tasks)
 	case !slices.Equal(rest, a.row.After):
 		l.setArrayAfter(a, rest)
@@ -140,7 +150,7 @@ func (l *Lobby) settleArray(a *array) (work int) {
 func (l *Lobby) cross(id uint64, after []*tuttiv1.Dependency, canceller string, keepWaiting bool) (rest []*tuttiv1.Dependency, failure string) {
 	for _, d := range after {
 		switch w := l.watches[d.Job]; {
-		case w == nil || w.end == nil || d.Failed:
+		case w == nil || w.end == nil || d.Failed && !revives(w.end, d, keepWaiting):
 			rest = append(rest, d)
 		case w.end.Lost, !meets(w.end.State, d) && keepWaiting:
 			rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})

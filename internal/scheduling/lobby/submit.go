@@ -39,6 +39,12 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		l.env.Reply(call, directions, nil)
 		return 0, nil
 	}
+	// To refuse a try, or to call it stale, says that its key has made no job.
+	if l.MayUseKey != nil && submission.MayBeARepeat() {
+		if err := l.MayUseKey(submission.Spec); err != nil {
+			return 0, err
+		}
+	}
 	if submission.Refusal == nil && call.NoRoom != nil {
 		return 0, l.turnAway(submission, call.NoRoom)
 	}
@@ -52,11 +58,6 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 	if wait := l.numberWait(spec); 0 < wait && wait <= jobspec.MaxNumberWait {
 		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.ServeAgain(call) })
 		return 0, nil
-	}
-	if l.MayUseKey != nil && submission.MayBeARepeat() {
-		if err := l.MayUseKey(spec); err != nil {
-			return 0, err
-		}
 	}
 	if err := l.refusal(spec); err != nil {
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition {

@@ -26,7 +26,7 @@ func seated(t *rows.Ticket) bool { return t.Outside == 0 || t.Outside == heldInS
 
 // StuckOn returns a dependency that a task's array can never have, or nil.
 func (l *Lobby) StuckOn(t *rows.Ticket) *tuttiv1.Dependency {
-	if a := l.arrays[t.GetArray()]; a != nil && a.stuck() {
+	if a := l.arrays[t.GetArray()]; a != nil && a.detains(t) && a.stuck() {
 		return a.row.After[0]
 	}
 	return nil
@@ -79,6 +79,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(),
-		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(),
+		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
 	}
 }

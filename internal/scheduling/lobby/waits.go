@@ -33,7 +33,7 @@ func WaitsOf(key core.Key, value []byte) (Waits, error) {
 	case finishedTable:
 		row := &rows.LobbyArray{}
 		err := proto.Unmarshal(value, row)
-		return Waits{Job: key.Number(), Ran: row.Over.GetStarted() != 0}, err
+		return Waits{Job: key.Number(), Ran: row.Over.GetStarted() != 0 && len(row.After) == 0}, err
 	case specTable:
 		spec := &tuttiv1.JobSpec{}
 		err := proto.Unmarshal(value, spec)

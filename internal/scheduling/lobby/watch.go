@@ -84,13 +84,15 @@ func (l *Lobby) watchFor(id uint64) *watch {
 
 // Connected asks a neighbour again about every job that is awaited from its side.
 func (l *Lobby) Connected(neighbour int) {
-	awaits := slices.DeleteFunc(slices.Sorted(maps.Keys(l.watches)), func(id uint64) bool {
+	all := union(slices.Collect(maps.Keys(l.watches)), slices.Collect(maps.Keys(l.shelved)))
+	awaits := slices.DeleteFunc(all, func(id uint64) bool {
 		return core.GroupOf(id) == l.group || l.toward(core.GroupOf(id)) != neighbour
 	})
 	if len(awaits) > 0 {
 		l.host.Tell(neighbour, &wire.JobNews{Awaits: awaits})
 	}
 	l.askOfFence(neighbour)
+	l.askOfMet()
 	l.compareMarks(neighbour)
 }
 

@@ -56,11 +56,12 @@ func scriptWeight(script *tuttiv1.Script) int {
 	return proto.Size(script) + (len(script.GetEnv())+len(script.GetArgs()))*textWeight
 }
 
-// HasRoomFor reports whether something may be added that belongs to no job of this scheduler's. The largest are refused first.
-func (l *Lobby) HasRoomFor(weight int) bool {
+// HasRoomFor reports whether something may be added that belongs to no job of this scheduler's. The largest are refused first,
+// and those whose owner, who has some such weight already, would have more than was left.
+func (l *Lobby) HasRoomFor(weight, has int) bool {
 	const spare = 8
 	_, all := l.weights("")
-	return spare*weight <= l.site.Policy.WholeMemory()-all
+	return max(spare*weight, has+2*weight) <= l.site.Policy.WholeMemory()-all
 }
 
 // EventsWeight returns that of a job's history.

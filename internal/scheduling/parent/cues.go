@@ -156,6 +156,10 @@ func (p *Parent) mayCancelPiece(w *workflow, piece int) error {
 	if err := p.checkReach(w.id); err != nil {
 		return err
 	}
+	if run := runs[piece]; run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && !hasEnded(run) && p.running.task(w, piece).Abroad {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"%s has completed, so it was not cancelled; if its last bytes wait for a service at another site, cancel that service or the whole job", label)
+	}
 	waitsNoMore := func(i int) bool { return w.isCancelled(i) || runs[i] != nil && !runs[i].Waiting }
 	if needing := slices.DeleteFunc(jobspec.NeededBy(w.spec.Pieces, piece), waitsNoMore); len(needing) > 0 && !wasReady(runs[piece]) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "%s would wait for ever without %s, so it was not cancelled; cancel that first, or the whole job", w.list(needing), label)

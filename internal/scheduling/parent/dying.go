@@ -23,7 +23,7 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	attempt, groups := r.remains(w)
 	delete(r.behindLast, w.id)
 	forgetful := r.forgetfulOf(w, groups)
-	if groups == nil && !r.fencedOn(w.id, forgetful) {
+	if groups == nil && !r.mayBeHidden(w.id, job, forgetful) {
 		r.lobby.Ended(w.id, job)
 		return
 	}
@@ -98,7 +98,7 @@ func (r *runner) gone(l *link, job uint64, attempt uint32) {
 
 // endIfGone reports whether nothing of it can be left anywhere.
 func (r *runner) endIfGone(d *rows.ParentDying) bool {
-	if len(d.Groups) > 0 || r.fencedOn(d.Job, d.Forgetful) {
+	if len(d.Groups) > 0 || r.mayBeHidden(d.Job, dyingForLobby(d), d.Forgetful) {
 		return false
 	}
 	delete(r.dying, d.Job)
@@ -106,6 +106,39 @@ func (r *runner) endIfGone(d *rows.ParentDying) bool {
 	r.env.Delete(core.NumberKey(dyingTable, d.Job))
 	r.lobby.Ended(d.Job, dyingForLobby(d))
 	return true
+}
+
+func (r *runner) endAllGone() {
+	for _, id := range slices.Sorted(maps.Keys(r.dying)) {
+		if d := r.dying[id]; d != nil {
+			r.endIfGone(d)
+		}
+	}
+}
+
+// mayBeHidden reports whether a restore, of one of some clusters or of the parent, may hide something of a finished workflow there.
+func (r *runner) mayBeHidden(id uint64, job lobby.Job, groups []int32) bool {
+	return r.fencedOn(id, groups) || endedUnseen(job) && r.mayBeFoundOn(id, groups)
+}
+
+// endedUnseen reports whether a workflow's end did not come from its runs, and so does not rule out a later attempt.
+func endedUnseen(job lobby.Job) bool {
+	return job.Started == 0 || job.State == tuttiv1.State_STATE_CANCELLED
+}
+
+// noteFound has a workflow that ended so during the search stay dying for the last attempt that is found to remain.
+func (r *runner) noteFound(f *find) {
+	d, attempt := r.dying[f.report.Job], f.report.Attempt
+	if d == nil || !endedUnseen(dyingForLobby(d)) || !f.remains() || !slices.Contains(d.Forgetful, f.link.number()) {
+		return
+	}
+	if len(d.Groups) == 0 || attempt > d.Attempt {
+		d.Attempt, d.Groups = attempt, nil
+	}
+	if attempt == d.Attempt && !slices.Contains(d.Groups, f.link.number()) {
+		d.Groups = append(d.Groups, f.link.number())
+		r.env.Put(core.NumberKey(dyingTable, d.Job), d)
+	}
 }
 
 // reconcileDying takes an attempt that a child no longer knows to be gone from it. If a restore may have lost its end, the child is asked for that.

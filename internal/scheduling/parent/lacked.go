@@ -141,7 +141,7 @@ func (p *Parent) archiveLacked(id uint64, spec *tuttiv1.JobSpec, submitted core.
 
 	dying := &rows.ParentDying{Job: id, Attempt: job.Attempt, State: job.Summary.State, User: spec.User, Name: new(spec.Name), Ended: int64(p.env.Now())}
 	for _, f := range finds {
-		if f.hadGo() && !f.gone() && !f.isGuest() {
+		if f.remains() && !f.isGuest() {
 			dying.Groups = append(dying.Groups, f.link.number())
 		}
 	}

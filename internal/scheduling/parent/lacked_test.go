@@ -30,3 +30,23 @@ func TestARestoredParentOutlivesAWorkflowFromBeforeAnUpgrade(t *testing.T) {
 		t.Errorf("want it released and gone, got %v", err)
 	}
 }
+
+// A home's workflows wait for as long as its host seeks guests.
+func TestARestoredHostSeeksGuestsUntilALackedOnesStageInHasEnded(t *testing.T) {
+	r := newRig(t)
+	r.env.Put(CounterKey, &rows.ParentCounter{Last: core.RestoredNumbers, RestoredAlone: true})
+	r.env.Put(SearchKey, NewRestorer().Search(core.RestoredNumbers, []int32{a}, false))
+	r.failOver()
+	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	part := &wire.Part{User: "ann", Order: &wire.SharedOrder{}, Pieces: spec("a", "b").Pieces[:1]}
+	r.hear(a, &wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{Remnant: &wire.Remnant{Job: first, Attempt: 1, Part: part}}}})
+	for _, lingers := range []bool{true, false} {
+		end := reportIn(wire.Phase_PHASE_ENDED)
+		end.Lingers = lingers
+		r.report(a, end)
+		r.settleSurvivors()
+		if seeks := (served{r.Parent}).SeeksGuests(a); seeks != lingers {
+			t.Errorf("it lingers: %v, but guests are sought: %v", lingers, seeks)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"maps"
 	"slices"
 
 	"tutti/internal/contract/rows"
@@ -35,9 +34,7 @@ func (p *Parent) setFence(l *link, stands bool) {
 		p.counter.Fences = append(p.counter.Fences, &rows.ParentFence{Group: l.number(), Last: p.lastID()})
 	} else {
 		host{p}.Resume()
-		for _, id := range slices.Sorted(maps.Keys(p.running.dying)) {
-			p.running.endIfGone(p.running.dying[id])
-		}
+		p.running.endAllGone()
 	}
 	p.env.Put(CounterKey, &p.counter)
 }
@@ -61,7 +58,10 @@ func (g *registry) fencedOn(job uint64, groups []int32) bool {
 
 // forgetfulOf returns a ParentDying's, for a workflow that has just finished and remains on some groups.
 func (r *runner) forgetfulOf(w *workflow, remains []int32) []int32 {
-	unseen := w.ranBefore()
+	if endedUnseen(w.forLobby()) && r.mayBeFoundOn(w.id, w.groups()) {
+		return w.groups()
+	}
+	unseen := w.ranBefore() || r.mayStageInUnseen(w)
 	if w.begun() {
 		unseen = slices.ContainsFunc(w.runs(), func(run *wire.RunStatus) bool { return run == nil || run.Untold })
 	}

@@ -156,6 +156,7 @@ func (p *Parent) examine(l *link, report *wire.Report) {
 	case p.isUnderway(report):
 		p.catchUp(l, report)
 	case w == nil:
+		p.running.noteFound(&find{link: l, report: report})
 		later = p.lacks(report.Job) || p.lobby.Unborn(report.Job)
 	case l.parts[w.id] == nil && l.ways[w.id] == nil: // Only a faulty partner says so.
 	case w.begun():
@@ -230,22 +231,32 @@ func (p *Parent) settleSurvivors() {
 	for _, id := range slices.Sorted(maps.Keys(p.search.survivors)) {
 		p.settleSurvivor(id)
 	}
+	p.running.endAllGone()
 	p.lobby.Recheck()
 }
 
 // soughtOn returns a link on which a workflow may yet be found, or nil. Until then it is kept out of the queues, and so delays
 // no other job. A booking keeps its room, and needs all of its links for a start anyway.
 func (w *workflow) soughtOn() *link {
-	s := w.ways()[0].link.search
-	if s == nil || w.begun() || w.asked.Book {
+	if w.ways()[0].link.search == nil || w.begun() || w.asked.Book {
 		return nil
 	}
 	for _, pt := range w.ways() {
-		if w.id < s.row.Before && s.awaits(pt.link) || s.survivors[w.id].isOn(pt.link) {
+		if pt.link.seeks(w.id) {
 			return pt.link
 		}
 	}
 	return nil
+}
+
+// mayBeFoundOn reports whether the search has yet to deal with a workflow on one of some clusters.
+func (g *registry) mayBeFoundOn(id uint64, groups []int32) bool {
+	return slices.ContainsFunc(g.links, func(l *link) bool { return l.seeks(id) && slices.Contains(groups, l.number()) })
+}
+
+func (l *link) seeks(id uint64) bool {
+	s := l.search
+	return s != nil && (id < s.row.Before && s.awaits(l) || s.survivors[id].isOn(l))
 }
 
 // unbar has a workflow join the queues, if only the search can have kept it out.

@@ -1,11 +1,13 @@
 package parent
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -60,6 +62,14 @@ func TestAServiceThatFailsAsItsModelHangsUpHasTheWorkflowHeld(t *testing.T) {
 	}
 }
 
+func TestKnownAServiceThatFailsAsItsModelHangsUpKeepsTheWorkflowFromCompleting(t *testing.T) {
+	var wrong error
+	if job := endTogether(t, 1); job.State != tuttiv1.State_STATE_COMPLETED {
+		wrong = errors.New(job.Reason)
+	}
+	knownbug.Expect(t, "F25", wrong)
+}
+
 func TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost(t *testing.T) {
 	for name, partner := range map[string]*wire.Report{
 		"unharmed": released(stopped(b, failed, 112, 0)), "lost": stopped(b, wire.Outcome_OUTCOME_NODE_FAILURE, 105, 0),
@@ -73,6 +83,19 @@ func TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost(t *testing.T
 			t.Errorf("with a partner that was %s, it is %v", name, job.Summary)
 		}
 	}
+}
+
+func TestKnownAFailureIsHeldForACutFromAPieceThatHadCompleted(t *testing.T) {
+	r, model := serviceGoing(t), stopped(a, failed, 118, 0)
+	model.Pieces[0].ExitCode, model.Pieces[0].CutFrom = 3, []int32{1}
+	r.until(130)
+	r.report(b, stopped(b, completed, 101, 0))
+	r.report(a, model)
+	var wrong error
+	if job := r.job().Summary; job.State != tuttiv1.State_STATE_FAILED {
+		wrong = errors.New(job.Reason)
+	}
+	knownbug.Expect(t, "T28-4", wrong)
 }
 
 func TestAModelHasAMomentToEndAfterItsServiceFails(t *testing.T) {

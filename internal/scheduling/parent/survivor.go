@@ -24,11 +24,14 @@ func (p *Parent) settleSurvivor(id uint64) {
 	if s.pending() {
 		lacked := w == nil && id/core.MaxGroups > p.counter.Restored && !p.wasArchived(id)
 		latest := s.latest(lacked)
-		if p.lobby.Unborn(id) || (w != nil || lacked) && !p.seenEnough(w, s, latest) {
+		if p.lobby.Unborn(id) || (w != nil || lacked) && !p.seenEnough(w, s, latest) || p.running.dying[id] != nil && !p.heardAgain(s) {
 			return
 		}
 		finds := s.finds
 		s.row.Groups, s.finds = nil, nil
+		for _, f := range finds {
+			p.running.noteFound(f)
+		}
 		if lacked {
 			w = p.pieceTogether(id, latest)
 			s.row.PiecedTogether = w != nil && !isWhole(latest)
@@ -52,6 +55,9 @@ func (f *find) gone() bool {
 	return f.report.Phase == wire.Phase_PHASE_ENDED && !slices.ContainsFunc(f.report.Pieces, fenced)
 }
 
+// remains reports whether a run, a stage-in or an epilog of it may be going on. Once it is released, its cluster tells when none is.
+func (f *find) remains() bool { return !f.gone() || f.report.Lingers }
+
 // latest returns the finds of the last attempt that had go, or failing that of the last. A partner has no say in
 // that if the backup lacks the workflow, which may never have named it.
 func (s *survivor) latest(lacked bool) []*find {
@@ -68,12 +74,20 @@ func (s *survivor) latest(lacked bool) []*find {
 	return slices.DeleteFunc(slices.Clone(s.finds), func(f *find) bool { return f.report.Attempt != cmp.Or(lastGo, last) })
 }
 
+// heardAgain reports whether each of the site's own clusters on which s was found is in touch. A partner's may never be again.
+func (p *Parent) heardAgain(s *survivor) bool {
+	return every(s.row.Groups, func(group int32) bool { return core.Remote(int(group)) || p.link(int(group)).open })
+}
+
 // seenEnough reports whether every piece of the latest attempt has been found, or no more can be. w may be nil.
 func (p *Parent) seenEnough(w *workflow, s *survivor, latest []*find) bool {
-	if !every(s.row.Groups, func(group int32) bool { return p.link(int(group)).open }) {
+	switch {
+	case !every(s.row.Groups, func(group int32) bool { return p.link(int(group)).open }):
 		return false
-	} else if !p.counter.RestoredAlone || slices.ContainsFunc(s.finds, (*find).isGuest) {
+	case !p.counter.RestoredAlone:
 		return every(s.finds, (*find).gone)
+	case slices.ContainsFunc(s.finds, (*find).isGuest):
+		return !slices.ContainsFunc(s.finds, (*find).remains)
 	}
 	described := every(latest, func(f *find) bool { return f.remnant != nil || f.link.remote() })
 	if !described && (w == nil || w.menu != nil) {
@@ -106,6 +120,9 @@ func (p *Parent) takeOver(w *workflow, latest, all []*find) {
 			w.row.FalseStarts += f.report.Attempt + 1 - w.row.Attempt
 			w.row.Attempt = f.report.Attempt + 1
 			p.save(w)
+		}
+		if w != nil && !w.begun() && !adopts {
+			p.running.noteVoided(w, f.link, f.report)
 		}
 		if f.report.Phase == wire.Phase_PHASE_ENDED {
 			p.running.closeAttempt(f.link, f.report)

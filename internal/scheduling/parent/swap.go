@@ -30,6 +30,14 @@ func (w *workflow) mayJoin(pt *part) bool {
 	return pt.link.traits == nil && !slices.ContainsFunc(w.parts, shares)
 }
 
+// leavesAStageIn reports whether a swap would drop a part that has one. Its child begins that with no further
+// order, and only a new attempt would wait for it to stop.
+func (w *workflow) leavesAStageIn(c *combination) bool {
+	return slices.ContainsFunc(w.parts, func(pt *part) bool {
+		return !slices.Contains(c.parts, pt) && slices.ContainsFunc(pt.wire.Pieces, stagesIn)
+	})
+}
+
 // joiners returns those of some parts that w does not have.
 func (w *workflow) joiners(parts []*part) []*part {
 	return slices.DeleteFunc(slices.Clone(parts), func(pt *part) bool { return slices.Contains(w.parts, pt) })
@@ -48,7 +56,7 @@ func (n *negotiator) partsToSwapTo(w *workflow) (best []*part) {
 	bestStart := core.Never
 	for _, c := range w.menu.combinations {
 		joiners := w.joiners(c.parts)
-		if len(joiners) == 0 || !every(joiners, w.mayJoin) || !every(c.parts, nudged) {
+		if len(joiners) == 0 || !every(joiners, w.mayJoin) || !every(c.parts, nudged) || w.leavesAStageIn(c) {
 			continue
 		}
 		// A bridge would not take the tasks that come with the commit.

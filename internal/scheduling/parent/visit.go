@@ -29,6 +29,7 @@ func (g *registry) passVisit(call *core.Call, visit *wire.Visit) error {
 }
 
 // admitPassage lets a call wait at this leader's board. If it is a piece's, the piece that it wants is asked to come.
+// A new call for one that has ended, while the rest may go on, is answered with its run instead, since its machine may be gone.
 func (g *registry) admitPassage(call *core.Call, passage *wire.Passage) error {
 	hail := passage.Hail
 	if hail == nil {
@@ -41,10 +42,16 @@ func (g *registry) admitPassage(call *core.Call, passage *wire.Passage) error {
 			if !slices.Contains(pt.pieces, int(hail.To)) {
 				continue
 			}
+			status := w.runs()[hail.To]
+			run := jobspec.PieceRun(0, status)
+			if !hail.Again && hasEnded(status) && (status.Outcome == wire.Outcome_OUTCOME_COMPLETED || status.Dismissed != 0) {
+				g.env.Reply(call, run, nil)
+				return nil
+			}
 			visit := &wire.Visit{
 				Job: w.id, Piece: hail.To, Cluster: pt.link.cluster.Name, Owner: w.asked.User, Token: passage.Token, Abroad: true, Hail: hail,
 			}
-			if err := jobspec.Direct(visit, g.site.Cluster(visit.Cluster), jobspec.PieceRun(0, w.runs()[hail.To]), false); err != nil {
+			if err := jobspec.Direct(visit, g.site.Cluster(visit.Cluster), run, false); err != nil {
 				return err
 			}
 			return g.passVisit(call, visit)

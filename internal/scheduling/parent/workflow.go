@@ -191,6 +191,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	case s.State == tuttiv1.State_STATE_RUNNING:
 		for piece, run := range w.runs() {
 			s.Nodes, s.Portions = append(s.Nodes, run.GetNodes()), jobspec.WithPortion(s.Portions, piece, run.GetPortion())
+			s.Cpus, s.Gpus = append(s.Cpus, run.GetAllCpus()), append(s.Gpus, run.GetAllGpus())
 		}
 	case jobspec.Finished(s.State):
 	case g.fencedLoss(w.id) != nil:

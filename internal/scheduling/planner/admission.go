@@ -12,18 +12,23 @@ const mostLate = 64
 
 // admit brings the capped entries up to date. It must not be called during a pass.
 func (p *Planner) admit() {
-	all := &p.quotas
-	for ; len(all.misplaced) > 0; all.misplaced = all.misplaced[1:] {
+	for all := &p.quotas; len(all.misplaced)+len(all.stale) > 0; {
+		p.reseat()
+		for ; len(all.stale) > 0; all.stale = all.stale[1:] {
+			p.reviewQuota(all.stale[0])
+			all.stale[0].stale = false
+		}
+	}
+}
+
+func (p *Planner) reseat() {
+	for all := &p.quotas; len(all.misplaced) > 0; all.misplaced = all.misplaced[1:] {
 		if e := all.misplaced[0]; e.Queued() && p.isMisplaced(e) {
 			wasCapped := e.capped()
 			if p.seat(e); !wasCapped {
 				p.followCap(e)
 			}
 		}
-	}
-	for ; len(all.stale) > 0; all.stale = all.stale[1:] {
-		p.reviewQuota(all.stale[0])
-		all.stale[0].stale = false
 	}
 }
 
@@ -44,14 +49,14 @@ func (p *Planner) admitInTime() bool {
 func (p *Planner) reviewQuota(q *quota) {
 	var started []*Entry
 	var inVainAt int64
-	turns, room, unseen := newTurns(q.lines, q.byAge), p.roomUnder(q), q.passed
+	turns, room, unseen := newTurns(q), p.roomUnder(q), q.passed
 	for s := turns.next(); s != nil && (room.mayAdmit() || unseen > 0); s = turns.next() {
 		stage := slices.Index(s.quotas, q)
 		if s.stage > stage {
 			unseen--
 		}
 		if s.Queued() {
-			p.setPassed(s, stage, room.admits(s))
+			p.giveTurn(s, stage, room)
 			s.noteSpare(stage, room)
 			p.followTrial(s)
 			if at := s.inVainAt(room.now); at != 0 && s.stage > stage && !q.byAge {
@@ -76,6 +81,21 @@ func (p *Planner) reviewQuota(q *quota) {
 	}
 	if q.outranksAHold() {
 		p.timers.Set(&q.yielding, core.Time(room.now), func() { p.yieldCap(q) })
+	}
+}
+
+// giveTurn lets a seat pass if it has room. One whose loan is over is seated again.
+func (p *Planner) giveTurn(s *seat, stage int, room *capRoom) {
+	hadLoan := s.lends()
+	if s.late {
+		p.followLoan(s)
+	}
+	p.setPassed(s, stage, room.admits(s))
+	if s.capped() {
+		s.lentUntil = 0
+	}
+	if hadLoan && p.isMisplaced(s.Entry) {
+		p.quotas.misplaced = append(p.quotas.misplaced, s.Entry)
 	}
 }
 

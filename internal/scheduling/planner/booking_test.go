@@ -21,3 +21,21 @@ func TestABookingThatIsShortForAMomentKeepsTheRestOfItsTime(t *testing.T) {
 		t.Errorf("another workflow was offered a start %v before the second booking's end", time.Duration(end-q.Estimate))
 	}
 }
+
+// A hold could otherwise move onto its spares, which the booking needs once it is whole again.
+func TestSparesGiveWayToAnAcceptedBookingThatIsShort(t *testing.T) {
+	r := newRig(t, twoKinds)
+	other := r.partOf(1000, "bo", 8, time.Minute)
+	other.Booked, other.FixedStart, other.Begin = true, true, at(20)
+	h := r.hold(other, 20)
+	if len(h.spare) == 0 {
+		t.Fatal("the hold has no spares to give")
+	}
+	short := r.partOf(2000, "bea", 9, time.Minute)
+	short.Booked, short.FixedStart, short.Priority, short.Begin = true, true, core.KeptPriority, at(20)
+	r.Watch(short)
+	r.until(5)
+	if len(r.holds.placed) != 1 || len(h.spare) > 0 {
+		t.Errorf("%d holds are left, with the spares %v; want one with none", len(r.holds.placed), h.spare)
+	}
+}

@@ -15,8 +15,10 @@ import (
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
 //  3. Owners take turns by fair-share. That differs by cluster, so once a workflow that spans clusters has passed in vain,
 //     those go in an order that all share, at every site, for a while and until one is promised. So no two wait for each other.
+//     Nor does one then pass a job for which an older one may wait under an earlier quota.
 //  4. An entry that cannot start yet, for its begin time, for nodes that are out or for its cap elsewhere, is late. It can have no node or hold.
 //     It is planned if the runs leave it room then, and keeps the cap only from lower entries that would not.
+//  5. An ordinary job that has so lent its cap during an absence stays late, and so planned, until it has that back.
 //
 // Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
 
@@ -66,6 +68,8 @@ type seat struct {
 	spare []int
 	// inVainFrom is zero unless it has passed, and its workflow has had no joint start since then.
 	inVainFrom int64
+	// lentUntil is zero unless it has passed while its nodes were absent. The lower jobs that it has let in end by then.
+	lentUntil int64
 }
 
 type quotas struct {
@@ -97,6 +101,8 @@ func (all *quotas) count(nodes int, list ...*quota) {
 		}
 		if q.present != nil {
 			all.count(0, q.present)
+		} else if nodes < 0 && q.later.passed > 0 {
+			all.count(0, q.later)
 		}
 	}
 }
@@ -146,9 +152,11 @@ func (e *Entry) capped() bool {
 	return e.seat != nil && !e.seat.held && e.seat.stage < len(e.seat.quotas)
 }
 
-// WhyCapped is empty unless a queued entry is.
+// WhyCapped is empty unless a queued entry is, or awaits a cap that it has lent.
 func (e *Entry) WhyCapped() string {
-	if !e.capped() {
+	if q := e.seat.lent(); q != nil {
+		return jobspec.WhyCapped(q.Cap)
+	} else if !e.capped() {
 		return ""
 	}
 	return jobspec.WhyCapped(cmp.Or(e.seat.over, e.seat.quotas[e.seat.stage]).Cap)
@@ -159,7 +167,7 @@ func (p *Planner) WouldBeCapped(e *Entry) string {
 	now := int64(p.env.Now())
 	for _, q := range p.quotas.of(e.Owner) {
 		own := &seat{Entry: e, nodes: int(e.Nodes), priority: e.Priority, since: now + 1}
-		turns, room := newTurns(append(slices.Clip(q.lines), &line{seats: []*seat{own}}), q.byAge), p.roomUnder(q)
+		turns, room := newTurns(q, &line{seats: []*seat{own}}), p.roomUnder(q)
 		for s := turns.next(); room.open && s != own; s = turns.next() {
 			if s.Queued() {
 				room.admits(s)
@@ -204,6 +212,9 @@ func (q *Queue) seat(e *Entry) {
 		s.over = list[i]
 	} else {
 		all.join(s, list[0])
+		if s.spans() {
+			all.count(0, list...) // It may change the turns under those that it has yet to reach.
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ func (q *Queue) lateUntil(e *Entry) int64 {
 	if e.part != nil {
 		until = max(until, e.part.barredUntil)
 	}
+	if until == 0 && e.seat.lent() != nil && int64(q.planner.env.Now()) < e.seat.lentUntil {
+		return int64(q.planner.env.Now())
+	}
 	if until != 0 || q.started && q.seatedAt(e) > q.planner.env.Now() {
 		return max(until, e.NotBefore)
 	}
@@ -36,6 +40,29 @@ func (q *Queue) lacksNodesUntil(e *Entry) int64 {
 		return max(q.planner.absences.until, 1)
 	}
 	return 0
+}
+
+// followLoan notes how long a late seat lends its cap. A workflow's loan is not noted, since its other clusters would keep no nodes for it.
+func (q *Queue) followLoan(s *seat) {
+	s.lentUntil = cmp.Or(q.lacksNodesUntil(s.Entry), s.lentUntil)
+	if s.part != nil || s.lentUntil == plan.Never || s.lentUntil <= max(s.NotBefore, int64(q.planner.env.Now())) {
+		s.lentUntil = 0
+	}
+}
+
+func (s *seat) lends() bool { return s != nil && s.lentUntil != 0 }
+
+// lent returns a quota that a seat has lent and does not have back, or nil. The seat may be nil.
+func (s *seat) lent() *quota {
+	if !s.lends() {
+		return nil
+	}
+	for _, q := range s.quotas {
+		if q.present.busy+s.nodes > q.Nodes {
+			return q
+		}
+	}
+	return nil
 }
 
 // seatedAt returns when an entry's begin time ceases to make it late. A part may need a hold well before, for the lead of its workflow.

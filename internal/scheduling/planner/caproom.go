@@ -42,7 +42,10 @@ func (r *capRoom) freedBy(at int64) int {
 func (r *capRoom) admits(s *seat) bool {
 	r.seen++
 	// Those that its last attempt still has are busy, and it cannot start beside them.
-	nodes, from := max(0, s.nodes-int(Total(r.remnants[s.ID].busy))), max(r.now, s.NotBefore)
+	nodes, from := max(0, s.nodes-int(Total(r.remnants[s.ID].busy))), max(r.now, s.NotBefore, s.lentUntil)
+	if s.lentUntil > r.now {
+		r.changeAt = earlierOf(r.changeAt, s.lentUntil)
+	}
 	if r.ahead != nil {
 		nodes = 1
 	}

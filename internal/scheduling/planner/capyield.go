@@ -19,7 +19,7 @@ func (q *quota) outranksAHold() bool {
 
 // firstCapped returns the seat that a quota would let pass next, or nil.
 func (q *quota) firstCapped() *seat {
-	turns := newTurns(q.lines, q.byAge)
+	turns := newTurns(q)
 	s := turns.next()
 	for s != nil && (s.stage > slices.Index(s.quotas, q) || s.takes() == 0 || !s.Queued()) {
 		s = turns.next()

@@ -26,6 +26,8 @@ type costs = fairshare.More[*Entry]
 type cursor struct {
 	line
 	costs costs
+	// hides, unless it is nil, is the first workflow by age under the line's earlier quotas. It may wait there for this line.
+	hides *seat
 }
 
 func (c *cursor) before(other *cursor) bool {
@@ -49,18 +51,58 @@ func (h *cursors) Pop() (last any) {
 	return last
 }
 
-func newTurns(lines []*line, byAge bool) *turns {
-	t := &turns{costs: costs{}}
+func newTurns(q *quota, more ...*line) *turns {
+	t, lines, oldest := &turns{costs: costs{}}, append(slices.Clip(q.lines), more...), oldestSpanning{}
 	for _, l := range lines {
 		t.mixed = t.mixed || l.spans != lines[0].spans || l.seats[0].Owner.Account != lines[0].seats[0].Owner.Account
-		if c := (&cursor{*l, t.costs}); l.spans && byAge {
+		if c := (&cursor{line: *l, costs: t.costs}); l.spans && q.byAge {
 			t.byAge = append(t.byAge, c)
 		} else {
 			t.fair = append(t.fair, c)
+			if q.byAge {
+				c.hides = oldest.before(q, l.seats[0])
+			}
 		}
 	}
 	heap.Init(&t.fair)
 	return t
+}
+
+// oldestSpanning remembers, for each quota, the first seat by age that spans clusters, there or on its way there.
+type oldestSpanning map[*quota]*seat
+
+// before returns that of the quota which a seat passes just before another, or nil.
+func (known oldestSpanning) before(next *quota, s *seat) *seat {
+	stage := slices.Index(s.quotas, next)
+	if stage <= 0 {
+		return nil
+	}
+	q := s.quotas[stage-1]
+	oldest, ok := known[q]
+	if ok {
+		return oldest
+	}
+	for _, l := range q.lines {
+		oldest = older(oldest, known.before(q, l.seats[0]))
+		if l.spans {
+			oldest = older(oldest, l.seats[0])
+		}
+	}
+	known[q] = oldest
+	return oldest
+}
+
+// older takes seats that may be nil.
+func older(s, other *seat) *seat {
+	if s == nil || other != nil && other.compare(s) < 0 {
+		return other
+	}
+	return s
+}
+
+// hidesOlder reports whether an older workflow than a seat's may wait for the jobs that are left. To pass those could close a circle.
+func (t *turns) hidesOlder(s *seat) bool {
+	return slices.ContainsFunc(t.fair, func(c *cursor) bool { return older(s, c.hides) != s && c.seats[0].before(c.hides, nil) })
 }
 
 // next returns nil after the last.
@@ -73,7 +115,7 @@ func (t *turns) next() *seat {
 	if len(t.byAge) > 0 {
 		c := slices.MinFunc(t.byAge, func(a, b *cursor) int { return a.seats[0].compare(b.seats[0]) })
 		// One owner's usage must not put back the others behind it, so nothing younger passes it then.
-		if first == nil || c.before(first) || len(t.byAge) > 1 && c.seats[0].compare(first.seats[0]) < 0 {
+		if first == nil || (c.before(first) || len(t.byAge) > 1 && c.seats[0].compare(first.seats[0]) < 0) && !t.hidesOlder(c.seats[0]) {
 			first, fair = c, false
 		}
 	}

@@ -79,7 +79,7 @@ func (p *pass) visitJob(e *Entry) (v visit) {
 	}
 	reserved := p.place(e, 0, found)
 	switch {
-	case at != p.now || p.mayDelayUnsaved(e):
+	case at != p.now || p.mayDelayUnsaved(e) || e.seat.lends():
 		p.countAhead(e, at)
 	case !allowed:
 	case reserved.Take == nil:

@@ -3,8 +3,10 @@ package batchjob
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,11 +29,12 @@ func guard(dir string) error {
 	voice := newVoice(node)
 	defer voice.close()
 	voice.say(hereWord, 0)
-	var mark core.Time
+	var mark, toldUntil core.Time
 	v, late, naps := newVigil(), lateSteps{}, time.Tick(guardNap)
 	deadline, graceEnds, grace := core.Never, core.Never, core.KillGrace
 	heed := func() {
-		graceEnds = min(graceEnds, watchdog.Now().Add(grace))
+		toldUntil, v.answer = watchdog.Now().Add(grace), nil
+		graceEnds = min(graceEnds, toldUntil)
 		voice.say(toldWord, 0)
 	}
 	for watchdog.Now() < min(deadline, graceEnds) {
@@ -43,6 +46,12 @@ func guard(dir string) error {
 		select {
 		case <-naps:
 			late.catchUp(node)
+			switch job := v.enquire(); {
+			case job.ended && graceEnds != core.Never && isEmpty(node):
+				graceEnds = 0 // No pilot will have it stay, and Slurm frees the node only well after the guard has gone.
+			case job.ended && job.nodeDown && (graceEnds == core.Never || !job.awaitedHere):
+				deadline = 0 // Slurm cannot reach this node, or has let it go, and the workflow is about to run again.
+			}
 		case <-ending:
 			heed()
 		case line, open := <-v.orders:
@@ -56,7 +65,9 @@ func guard(dir string) error {
 			case !open || word == sweepWord:
 				deadline = 0
 			case word == signalWord:
-				late.signal(node, syscall.Signal(number))
+				late.signal(node, syscall.Signal(number), core.Never)
+			case word == stopWord, word == overdueWord && toldUntil < mark+core.Time(number) && len(ending) == 0:
+				late.signal(node, syscall.SIGTERM, mark+core.Time(number))
 			case word == earlierWord:
 				late.expect(int(number))
 			case word == graceWord:
@@ -91,26 +102,55 @@ func guard(dir string) error {
 	return nil
 }
 
+func isEmpty(node string) bool {
+	steps, err := listTasks(node)
+	return err == nil && len(steps) == 0
+}
+
 func emptyNode(node string) error {
 	for ; ; time.Sleep(guardNap / 10) {
-		if found, err := signalTasks(node, syscall.SIGKILL, func(int) bool { return true }); !found {
+		if reached, err := signalTasks(node, syscall.SIGKILL, func(int, []int) bool { return true }); len(reached) == 0 {
 			return err
 		}
 	}
 }
 
-// signalTasks signals the processes of some of the job's numbered steps, never this one, and reports whether there were any.
-func signalTasks(node string, signal syscall.Signal, picks func(step int) bool) (found bool, err error) {
+// signalTasks signals the processes of some of the job's steps, and returns the steps that it has reached.
+// Parents go first, or a shell would take the death of its command for a reason to run the next.
+func signalTasks(node string, signal syscall.Signal, picks func(step int, pids []int) bool) (reached map[int]bool, err error) {
+	steps, err := listTasks(node)
+	maps.DeleteFunc(steps, func(step int, pids []int) bool { return !picks(step, pids) })
+	reached = map[int]bool{}
+	for step, pids := range steps {
+		pids = watchdog.OldestFirst(pids)
+		var spared []int
+		if signal == syscall.SIGTERM {
+			spared = watchdog.SrunsAmong(pids) // Each would kill its tasks, which have their own from the guards.
+		}
+		for _, pid := range pids {
+			if slices.Contains(spared, pid) || syscall.Kill(pid, signal) == nil {
+				reached[step] = true
+			}
+		}
+	}
+	return reached, err
+}
+
+// listTasks returns the processes of the job's numbered steps, never this one's. Under proctrack/linuxproc, Slurm lists
+// the whole machine for a step that is being launched. Such a list has the guard itself in it, and counts as empty.
+func listTasks(node string) (map[int][]int, error) {
 	// It asks only the node's own step daemons. It also fails if one of those has just ended.
 	output, err := query(context.Background(), os.Getenv(commandsName), "scontrol", "listpids", os.Getenv("SLURM_JOB_ID"), node)
 	if len(output) == 0 {
-		return false, fmt.Errorf("scontrol listpids: %w", err)
+		return nil, fmt.Errorf("scontrol listpids: %w", err)
 	}
+	steps := map[int][]int{}
 	for line := range strings.Lines(string(output)) {
 		var pid, job, step int
-		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && !isOwnStep(step) && picks(step) {
-			found = syscall.Kill(pid, signal) == nil || found
+		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && !isOwnStep(step) {
+			steps[step] = append(steps[step], pid)
 		}
 	}
-	return found, nil
+	maps.DeleteFunc(steps, func(_ int, pids []int) bool { return slices.Contains(pids, os.Getpid()) })
+	return steps, nil
 }

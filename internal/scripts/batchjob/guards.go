@@ -31,6 +31,10 @@ const (
 	sweepWord = "sweep"
 	// signalWord has it send the tasks a signal. It has no answer.
 	signalWord = "signal"
+	// stopWord has it send SIGTERM to the steps that had a task so many nanoseconds after the mark. Nor has that.
+	stopWord = "stop"
+	// overdueWord is the same, but only for a guard that was not then in the grace of a SIGTERM, and has had none since.
+	overdueWord = "overdue"
 	// earlierWord names a step that is to have the last SIGTERM, though it may have had no task then. Nor has it an answer.
 	earlierWord = "earlier"
 	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout.
@@ -74,9 +78,8 @@ type guards struct {
 	said map[string]map[string]int64
 	// dismissed has the nodes that have left the job.
 	dismissed map[string]bool
-	// mark is when the last one was sent, and marked is set once all have had it in time.
-	mark   core.Time
-	marked bool
+	// mark is when the last one was sent, and marked is when all were known to have had it in time, or zero.
+	mark, marked core.Time
 	// until is the last deadline that was sent.
 	until core.Time
 	// toldAt is when the first of those under toldWord said so, and toldFirst its node.
@@ -215,13 +218,31 @@ func (g *guards) synchronise() bool {
 	switch now := watchdog.Now(); {
 	case g.lost || g.least(hereWord) < 0:
 		return false
-	case !g.marked && now > g.mark.Add(markTime):
+	case g.marked == 0 && now > g.mark.Add(markTime):
 		g.mark = now
 		g.order(markWord, int64(now))
 		return false
 	}
-	g.marked = g.least(markWord) == int64(g.mark)
-	return g.marked
+	if g.marked == 0 && g.least(markWord) == int64(g.mark) {
+		g.marked = watchdog.Now()
+	}
+	return g.marked != 0
+}
+
+// terminateBefore gives a time that is no later on any guard's clock than on the pilot's. Guards with no mark yet can tell none.
+func (g *guards) terminateBefore(at core.Time) {
+	if g.marked == 0 {
+		g.order(signalWord, int64(syscall.SIGTERM))
+	} else {
+		g.order(stopWord, int64(at-g.marked))
+	}
+}
+
+// terminateOverdue does that on the nodes that Slurm's own signal has not reached.
+func (g *guards) terminateOverdue(at core.Time) {
+	if g.marked != 0 {
+		g.order(overdueWord, int64(at-g.marked))
+	}
 }
 
 // stayReady keeps the guards on a short lease before the start, and reports whether they are ready for it.

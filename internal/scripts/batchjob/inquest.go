@@ -42,14 +42,17 @@ type inquest struct {
 // openInquest asks whether Slurm has ended the job, or given notice of that. It may kill a step before it signals the script.
 func (s *guardedScripts) openInquest() {
 	s.stopped = core.Time(cmp.Or(s.state.Stopped, s.state.Ended))
-	exited := s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED || s.state.Outcome == wire.Outcome_OUTCOME_FAILED
-	if !exited || s.state.Killed {
+	if !s.exitedByItself() {
 		return
 	}
 	// An answer that comes long after the exit says nothing of which was first.
 	prompt := watchdog.Now() <= s.stopped.Add(sweepTime)
 	s.asking = true
 	s.askAboutExit(prompt, watchdog.Now().Add(slowAnswer))
+}
+
+func (s *guardedScripts) exitedByItself() bool {
+	return !s.state.Killed && (s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED || s.state.Outcome == wire.Outcome_OUTCOME_FAILED)
 }
 
 // askAboutExit goes on until some time if the job has had a SIGTERM, since Slurm is then likely to be only slow.
@@ -151,6 +154,8 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		return false
 	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
 		return false
+	case s.bySlurm && s.signalled && s.stopped == 0 && g.shutDown() != "" && now < g.toldAt.Add(toldTime+watchdog.SlurmsTurn):
+		return false // Slurm's signal is on its way here, and ours would be a second.
 	case told && g.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s was shut down", g.shutDown())
 		// Slurm signals every guard of a job that it has ended, but this node's may have swept by then, and said nothing.

@@ -1,12 +1,14 @@
 package batchjob
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
 )
@@ -63,4 +65,19 @@ func TestAnExitAtSlurmsSignalHasTwoReadingsWhileTheControllerStaysAway(t *testin
 			t.Errorf("after a signal at %v, it is %v, with %v", time.Duration(told), s.state, s.findings())
 		}
 	}
+}
+
+func TestALostPieceHasAFenceForANodeThatWasNeitherSweptNorYetMissed(t *testing.T) {
+	lost := &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true}
+	s := &guardedScripts{
+		ticket: &wire.PilotTicket{NodeTimeout: int64(time.Hour)}, guards: &guards{nodes: 2, lost: true}, roll: newRoll("ash[1-2]"), state: lost, told: lost,
+	}
+	for _, node := range s.roll.nodes {
+		s.roll.heard[node] = watchdog.Now().Add(time.Minute) // No stall of this test makes it missing.
+	}
+	var wrong error
+	if found := s.findings(); found.Lingers <= 0 {
+		wrong = fmt.Errorf("no guard has swept, and the pilot finds only %v", found)
+	}
+	knownbug.Expect(t, "the next attempt does not wait for a node that is set down just after its slurmd has died", wrong)
 }

@@ -2,22 +2,26 @@ package batchjob
 
 import (
 	"context"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"syscall"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/scripts/watchdog"
 )
 
-// A step that is being launched as its piece is stopped has no task yet to signal. So the pilot names the steps that
-// were asked for before the stop, and each guard gives those their SIGTERM as they appear. One that is begun in the grace gets none.
+// The steps that were asked for before a piece's stop get its SIGTERM. One that is begun in the grace gets none, though
+// it may be running by the time that a guard looks. So a guard signals only those with a task that is surely older than the stop.
+// One that was being launched has none, so the pilot also names the earlier steps, and each guard signals those as they appear.
 
 // stepAndSrun matches a step's number, and that of its srun's process.
 var stepAndSrun = regexp.MustCompile(`StepId=\d+\.(\d+) .* SrunHost:Pid=\S*:(\d+)`)
 
-func (s *guardedScripts) nameEarlierSteps() {
-	stopped := s.stopped
+func (s *guardedScripts) terminateStepsBefore(stopped core.Time) {
+	s.guards.terminateBefore(stopped)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), slowAnswer)
 		defer cancel()
@@ -34,17 +38,15 @@ func (s *guardedScripts) nameEarlierSteps() {
 // lateSteps is a guard's side of that. It says of each step whether it has had the latest SIGTERM.
 type lateSteps map[int]bool
 
-// signal sends one to all the node's tasks.
-func (l lateSteps) signal(node string, signal syscall.Signal) {
+// signal sends one to the node's tasks of each step that had any at some time.
+func (l lateSteps) signal(node string, signal syscall.Signal, at core.Time) {
+	reached, _ := signalTasks(node, signal, func(_ int, pids []int) bool { // Only the lease depends on the guard.
+		return at == core.Never || slices.ContainsFunc(pids, func(pid int) bool { return watchdog.BeganBefore(pid, at) })
+	})
 	if signal == syscall.SIGTERM {
 		clear(l)
+		maps.Copy(l, reached)
 	}
-	_, _ = signalTasks(node, signal, func(step int) bool { // Only the lease depends on the guard.
-		if signal == syscall.SIGTERM {
-			l[step] = true
-		}
-		return true
-	})
 }
 
 func (l lateSteps) expect(step int) {
@@ -61,12 +63,8 @@ func (l lateSteps) catchUp(node string) {
 		}
 	}
 	if len(owed) > 0 {
-		_, _ = signalTasks(node, syscall.SIGTERM, func(step int) bool { // As above.
-			if owed[step] {
-				l[step] = true
-			}
-			return owed[step]
-		})
+		reached, _ := signalTasks(node, syscall.SIGTERM, func(step int, _ []int) bool { return owed[step] }) // As above.
+		maps.Copy(l, reached)
 	}
 }
 

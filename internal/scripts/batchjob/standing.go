@@ -18,6 +18,8 @@ type standing struct {
 	ended, preempted bool
 	// nodeDown is set if that was for the failure of a node.
 	nodeDown bool
+	// awaitedHere is set if Slurm has ended it, and keeps this node until it is empty.
+	awaitedHere bool
 	// nodes is set if it runs on.
 	nodes []string
 }
@@ -33,12 +35,17 @@ var (
 // askSlurm has the loop take the job's standing, within sweepTime.
 func askSlurm(ticket *wire.PilotTicket, post func(func()), take func(standing)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
-		defer cancel()
-		output, _ := query(ctx, ticket.Commands, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
-			"--Format=State:|,PreemptTime:|,NodeList:|,Reason:|")
-		post(func() { take(readStanding(string(output))) })
+		job := standingOf(ticket.Commands)
+		post(func() { take(job) })
 	}()
+}
+
+func standingOf(commands string) standing {
+	ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
+	defer cancel()
+	output, _ := query(ctx, commands, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
+		"--Format=State:|,PreemptTime:|,NodeList:|,Reason:|")
+	return readStanding(string(output))
 }
 
 func readStanding(line string) (job standing) {
@@ -48,6 +55,7 @@ func readStanding(line string) (job standing) {
 	}
 	job.ended, job.preempted = slices.Contains(endedStates, fields[0]), strings.ContainsAny(fields[1], "0123456789")
 	job.nodeDown = fields[0] == "NODE_FAIL" || slices.Contains(fields[3:], "NodeDown")
+	job.awaitedHere = fields[0] == "COMPLETING" && slices.Contains(jobenv.NodeNames(fields[2]), ownNode())
 	if slices.Contains(runningStates, fields[0]) {
 		job.nodes = jobenv.NodeNames(fields[2])
 	}
@@ -63,7 +71,10 @@ func (s *guardedScripts) countedSince(since core.Time) bool {
 		s.counting, s.recounting = true, s.counted >= since
 		askSlurm(s.ticket, s.post, func(job standing) {
 			s.counting, s.counted, s.answered = false, began, job.ended || job.nodes != nil
-			s.ended = s.ended || job.ended
+			if job.ended {
+				s.ended = true
+				s.note(job)
+			}
 			if slices.Contains(job.nodes, ownNode()) {
 				s.guards.dismiss(s.roll.keep(job.nodes))
 			}

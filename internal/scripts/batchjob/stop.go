@@ -2,7 +2,6 @@ package batchjob
 
 import (
 	"cmp"
-	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -11,7 +10,7 @@ import (
 )
 
 // Whoever stops a piece, each of its processes gets one SIGTERM and then the job's grace. The invariants are:
-//  1. Tutti signals nothing that Slurm has. Slurm signals all the tasks of a job that it ends.
+//  1. Tutti signals nothing that Slurm has. Slurm signals the tasks of a job that it ends, on each node whose slurmd is up.
 //  2. The grace is cut to the usual one only for a failure, or once Slurm may no longer wait for it.
 
 // A stop is what is known of one that no bridge has ordered.
@@ -31,9 +30,13 @@ func (s *guardedScripts) heed(then func(standing)) {
 	s.heeded = cmp.Or(s.heeded, watchdog.Now())
 	askSlurm(s.ticket, s.post, func(job standing) {
 		s.heeding--
-		s.bySlurm, s.signalled = job.isEnding() && !job.nodeDown, s.signalled || job.ended
+		s.note(job)
 		then(job)
 	})
+}
+
+func (s *stop) note(job standing) {
+	s.bySlurm, s.signalled = job.isEnding() && !job.nodeDown, s.signalled || job.ended
 }
 
 // Kill takes the pilot's word for a job that Slurm ends, which is that of a failed node until Slurm has said more.
@@ -56,16 +59,32 @@ func (s *guardedScripts) hurry() {
 	}
 }
 
+// awaitSlurmsSignal leaves the tasks to Slurm for a part of the grace. A slurmd that is only slow would add its
+// signal to the guard's, but one that has died gives none.
+func (s *guardedScripts) awaitSlurmsSignal() {
+	time.AfterFunc(min(max(s.guards.grace, core.KillGrace)/2, core.KillGrace), func() {
+		s.post(func() { s.guards.terminateOverdue(s.stopped) })
+	})
+}
+
 // stopTasks follows the beginning of the script's grace.
 func (s *guardedScripts) stopTasks() {
 	terminate := func() {
-		if !s.signalled && !s.guards.toldHere() {
-			s.guards.order(signalWord, int64(syscall.SIGTERM))
-			s.nameEarlierSteps()
+		switch {
+		case s.signalled || s.guards.toldHere():
+			s.awaitSlurmsSignal()
+		case s.exitedByItself():
+			s.terminateStepsBefore(s.stopped.Add(watchdog.SlurmsTurn)) // What it has left goes on unwarned until then.
+		default:
+			s.terminateStepsBefore(s.stopped)
 		}
 	}
 	if s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !s.state.Killed {
-		time.AfterFunc(toldTime, func() { s.post(terminate) }) // Slurm may be about to signal them.
+		// Slurm may be about to signal them. They wait as long as the script's other processes do, whether or not it answers.
+		time.AfterFunc(toldTime, func() {
+			askSlurm(s.ticket, s.post, func(job standing) { s.signalled = s.signalled || job.ended })
+		})
+		time.AfterFunc(watchdog.SlurmsTurn, func() { s.post(terminate) })
 		return
 	}
 	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {

@@ -44,8 +44,10 @@ type vigil struct {
 	timeout, patience time.Duration
 	// relent, unless it is nil, ends the watch on the bridge that this silence has begun.
 	relent context.CancelFunc
-	// heard is when the silence began, and looked when it was last measured.
-	heard, looked core.Time
+	// heard is when the silence began, looked when it was last measured, and asked when Slurm was last asked.
+	heard, looked, asked core.Time
+	// answer, unless it is nil, comes to hold what Slurm has last said of the job in this silence.
+	answer *atomic.Pointer[standing]
 	// alone is how long it has awaited its end with no word.
 	alone time.Duration
 }
@@ -82,7 +84,7 @@ func (v *vigil) countFrom(now core.Time) {
 	if v.relent != nil {
 		v.relent()
 	}
-	v.heard, v.relent = now, nil
+	v.heard, v.relent, v.answer = now, nil, nil
 }
 
 // silence returns how long the pilot has said nothing. A guard that was suspended with it begins to count again.
@@ -93,6 +95,20 @@ func (v *vigil) silence() time.Duration {
 	}
 	v.looked = now
 	return now.Sub(v.heard)
+}
+
+// enquire asks Slurm about a job whose pilot has long been silent, again and again, and returns the last answer if that has come.
+func (v *vigil) enquire() standing {
+	if v.timeout == math.MaxInt64 || v.silence() < pilot.FirstVigil {
+		return standing{}
+	}
+	if v.answer == nil || v.looked >= v.asked.Add(sweepTime+pilot.FirstVigil) {
+		answer := &atomic.Pointer[standing]{}
+		answer.Store(&standing{})
+		v.answer, v.asked = answer, v.looked
+		go func() { answer.Store(new(standingOf(os.Getenv(commandsName)))) }()
+	}
+	return *v.answer.Load()
 }
 
 // awaitEnd returns once Slurm has signalled the guard, or the step's daemon, which would do that, has died.

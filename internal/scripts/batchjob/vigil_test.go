@@ -1,6 +1,8 @@
 package batchjob
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"tutti/internal/scheduling/pilot"
+	"tutti/internal/scripts/watchdog"
 )
 
 func TestMain(m *testing.M) {
@@ -86,6 +89,90 @@ func TestAGuardEndsAJobOnlyIfItsPilotAndItsBridgeStaySilent(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+// startGuard runs a second node's guard with stand-ins for Slurm's commands, and gives it an hour's grace and one beat.
+// Await returns once it has said a word, and reports whether it did.
+func startGuard(t *testing.T, commands map[string]string) (guard *exec.Cmd, orders io.Writer, await func(word string) bool) {
+	dir := t.TempDir()
+	for name, script := range commands {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte("#!/bin/sh\n"+script), 0o700))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	guard = exec.CommandContext(ctx, os.Args[0], guardWord)
+	guard.Env = []string{commandsName + "=" + dir, "SLURM_NODEID=1"}
+	orders, err := guard.StdinPipe()
+	must(t, err)
+	said, err := guard.StdoutPipe()
+	must(t, errors.Join(err, guard.Start()))
+	fmt.Fprintln(orders, graceWord, int64(time.Hour))
+	fmt.Fprintln(orders, beatWord, int64(time.Hour))
+	lines := bufio.NewScanner(said)
+	return guard, orders, func(word string) bool {
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), word) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAGuardThatHasLostItsPilotKeepsTheGraceOnlyForTasks(t *testing.T) {
+	t.Parallel()
+	dir, task := t.TempDir(), exec.CommandContext(t.Context(), "sleep", "600")
+	must(t, task.Start())
+	guard, _, await := startGuard(t, map[string]string{
+		"squeue":   "echo 'COMPLETING|N/A|ash[1-2]|None|'",
+		"scontrol": fmt.Sprintf("echo PID; [ -e %s/gone ] || echo %d 7 1", dir, task.Process.Pid),
+		"scancel":  "kill $PPID",
+	})
+	await(toldWord)
+	time.Sleep(2 * time.Second)
+	must(t, os.WriteFile(filepath.Join(dir, "gone"), nil, 0o600))
+	must(t, task.Process.Signal(syscall.SIGTERM))
+	if end := task.Wait(); !strings.Contains(fmt.Sprint(end), syscall.SIGTERM.String()) {
+		t.Errorf("the task lost its grace: %v", end)
+	}
+	if err := guard.Wait(); err != nil {
+		t.Errorf("the guard kept an empty node: %v", err)
+	}
+}
+
+func TestAGuardOfAnEmptyNodeAwaitsAPausedPilotWhileItsJobRuns(t *testing.T) {
+	t.Parallel()
+	guard, orders, await := startGuard(t, map[string]string{"squeue": "echo 'RUNNING|N/A|ash[1-2]|None|'", "scontrol": "echo PID"})
+	fmt.Fprintln(orders, steadyWord, 0)
+	fmt.Fprintln(orders, markWord, 0)
+	await(markWord)
+	must(t, guard.Process.Signal(syscall.SIGTERM))
+	await(toldWord)
+	time.Sleep(pilot.FirstVigil + 2*time.Second)
+	fmt.Fprintln(orders, markWord, 0)
+	if !await(markWord) {
+		t.Error("it has left")
+	}
+}
+
+func TestAGuardAsksSlurmAgainWhileItsPilotStaysSilent(t *testing.T) {
+	asked := filepath.Join(t.TempDir(), "asked")
+	t.Setenv(commandsName, fakeCommand(t, "squeue", fmt.Sprintf("[ -e %s ] || { touch %[1]s; exit 1; }; echo 'NODE_FAIL|N/A|ash1|NodeDown|'", asked)))
+	v := &vigil{orders: make(chan string), timeout: time.Hour}
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(guardNap) {
+		v.looked = watchdog.Now()
+		if v.heard = v.looked.Add(-pilot.FirstVigil); v.enquire().nodeDown {
+			return
+		}
+	}
+	t.Error("one question that had no answer was its last")
 }
 
 func TestAGuardDoesNotAwaitAVanishedSlurmForEver(t *testing.T) {

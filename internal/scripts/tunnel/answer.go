@@ -106,20 +106,21 @@ func (e *End) dismiss(visit *wire.Visit) {
 
 func (e *End) serve(s *session) {
 	defer s.Close()
+	defer s.handover.owe()() // A stream may be accepted, and not yet counted.
 	for stream, err := s.accept(); err == nil; stream, err = s.accept() {
 		if e.places.TryAcquire(1) {
-			go e.deliver(s, stream)
+			received, free := e.receive(s, stream)
+			go e.deliver(s, stream, received, free)
 		} else {
 			_ = stream.Reset() // It fails only if the session has.
 		}
 	}
 }
 
-func (e *End) deliver(s *session, stream *yamux.Stream) {
+func (e *End) deliver(s *session, stream *yamux.Stream, received io.Reader, free func()) {
 	defer e.places.Release(1)
 	ctx, cancel := context.WithTimeout(e.running, earliness)
 	defer cancel()
-	received, free := e.receive(s, stream)
 	defer free()
 	arrived := bufio.NewReader(received)
 	// A caller that has sent all and gone is still heard. A stream that was cut short has nothing to read.
@@ -128,7 +129,7 @@ func (e *End) deliver(s *session, stream *yamux.Stream) {
 		return err != nil && err != io.EOF // A reset may wrap the tether's own.
 	}
 	for since := time.Now(); ; {
-		if conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", e.own); err == nil {
+		if conn, err := e.dial(ctx); err == nil {
 			e.join(conn.(*net.TCPConn), stream, arrived)
 			return
 		}

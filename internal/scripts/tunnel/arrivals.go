@@ -3,6 +3,7 @@ package tunnel
 import (
 	"bytes"
 	"context"
+	"io"
 	"sync"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -39,7 +40,7 @@ type arrivals struct {
 }
 
 // receive returns a stream's arrivals, and what frees their memory.
-func (e *End) receive(s *session, stream *yamux.Stream) (_ *arrivals, free func()) {
+func (e *End) receive(s *session, stream *yamux.Stream) (_ io.Reader, free func()) {
 	const chunk = 64 << 10
 	a := &arrivals{stream: stream}
 	wanted, unwant := context.WithCancel(context.Background())
@@ -52,7 +53,9 @@ func (e *End) receive(s *session, stream *yamux.Stream) (_ *arrivals, free func(
 		<-wanted.Done()
 		e.keeping.Release(size)
 	})
-	return a, func() {
+	tracked, untrack := s.handover.track(stream, a)
+	return tracked, func() {
+		untrack()
 		stop()
 		unwant()
 	}

@@ -22,15 +22,9 @@ func (e *End) watch(ctx context.Context, far int32, apart func() time.Duration) 
 	context.AfterFunc(ctx, func() { e.watched.Delete(w) })
 }
 
-// watchSession returns the session. It is watched only while it has a stream beside that for the scripts' ends,
-// or once it has had two: more may follow, and the listening end cannot see those that a cut keeps from it.
+// watchSession returns the session. An idle one counts too, since the listening end cannot see the connections that a cut keeps from it.
 func (e *End) watchSession(ctx context.Context, far int32, s *session) *session {
-	e.watch(ctx, far, func() time.Duration {
-		if s.NumStreams() <= 1 && s.streams.Load() <= 2 {
-			return 0
-		}
-		return s.line.Apart()
-	})
+	e.watch(ctx, far, s.line.Apart)
 	return s
 }
 

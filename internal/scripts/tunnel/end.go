@@ -42,12 +42,14 @@ type End struct {
 	limit          time.Duration
 	// own is the one address to which far pieces are connected.
 	own string
+	// service marks a script that is stopped once the others have ended.
+	service bool
 
 	// running ends with the script, and life once its last bytes have gone.
-	running, life  context.Context
-	stop, finish   context.CancelFunc
-	places, memory *semaphore.Weighted
-	keeping        *semaphore.Weighted
+	running, life     context.Context
+	stop, finish      context.CancelFunc
+	places, memory    *semaphore.Weighted
+	keeping, dialling *semaphore.Weighted
 
 	completed atomic.Bool
 	// mouths counts the ports that may still have connections to take.
@@ -66,10 +68,10 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 	task, meeting := order.Task, order.Setting.Meeting
 	e := &End{
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
-		limit:  time.Duration(max(task.Limit, task.Longest)),
+		limit: time.Duration(max(task.Limit, task.Longest)), service: task.Service,
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth), keeping: semaphore.NewWeighted(mostKept),
-		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
+		dialling: semaphore.NewWeighted(1), visitors: map[int32]visitor{}, sessions: map[*session]bool{},
 	}
 	if e.job == 0 {
 		e.job = order.Job
@@ -112,14 +114,22 @@ func (e *End) Close() {
 func (e *End) giveUpIfAlone() {
 	defer e.finish()
 	for heard := time.Now(); time.Since(heard) < e.limit+linger && sleep(e.life, time.Second); {
-		e.mu.Lock()
-		for s := range e.sessions {
-			if s.line.Apart() == 0 {
-				heard = time.Now()
-			}
+		if e.InTouch() {
+			heard = time.Now()
 		}
-		e.mu.Unlock()
 	}
+}
+
+// InTouch reports whether any tunnel is open, and not broken.
+func (e *End) InTouch() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for s := range e.sessions {
+		if s.line.Apart() == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // hail returns the ways to a board, at which the job's home will ask a far piece's machine to meet.

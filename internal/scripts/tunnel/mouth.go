@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/tether"
 )
@@ -64,14 +63,9 @@ func (m *mouth) take(listener *net.TCPListener) {
 	}
 }
 
-func hasCaller(listener *net.TCPListener) (has bool) {
-	if raw, err := listener.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // It fails only if it is closed.
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			has = err == nil && info.Unacked > 0 // For a listener, that is the length of its queue.
-		})
-	}
-	return has
+func hasCaller(listener *net.TCPListener) bool {
+	raw, err := listener.SyscallConn()
+	return err == nil && tcpInfo(raw).Unacked > 0 // For a listener, that is the length of its queue.
 }
 
 func (m *mouth) carry(conn *net.TCPConn) {

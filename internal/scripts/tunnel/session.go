@@ -30,8 +30,7 @@ type session struct {
 	line *line
 	// farScript ends with the script at the other end.
 	farScript context.Context
-	// streams counts all that it has ever had.
-	streams atomic.Int64
+	handover  *handover
 }
 
 // newSession calls cut when the session ends.
@@ -43,14 +42,16 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	if calling {
 		begin, config.MaxIncomingStreams = yamux.Client, 1 // Nobody would read any but the one for ends.
 	}
-	s := &session{line: &line{Conn: conn}}
+	s := &session{line: &line{Conn: conn}, handover: newHandover()}
+	if e.service {
+		s.line.beforeClose = func() { s.handover.await(e.running, conn.Wait) }
+	}
 	open, shut := context.WithCancel(context.Background())
 	unread := &growth{}
 	unread.waiting, unread.settle = context.WithCancel(open)
 	s.line.newest.Store(unread)
 	defer unread.settle()
 	s.Session, _ = begin(s.line, config, func() (yamux.MemoryManager, error) { // The configuration is sound.
-		s.streams.Add(1)
 		g := &growth{budget: e.memory}
 		if g.waiting, g.settle = context.WithCancel(open); !calling {
 			s.line.newest.Store(g)
@@ -94,6 +95,16 @@ type line struct {
 	*tether.Conn
 	// newest belongs to the stream that came last.
 	newest atomic.Pointer[growth]
+	// beforeClose may be nil.
+	beforeClose func()
+}
+
+// Close is the answer for which a far end that is leaving waits.
+func (l *line) Close() error {
+	if l.beforeClose != nil {
+		l.beforeClose()
+	}
+	return l.Conn.Close()
 }
 
 // Read waits until every stream has been accepted or refused. Yamux drops those that still wait when their session ends.
@@ -158,6 +169,10 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream, arrived io.Reader) {
 		_ = stream.Reset() // It fails only if the session has.
 	} else {
 		_ = stream.CloseWrite() // As above.
+	}
+	if e.service {
+		// Stuck in a write that nobody is left to take, it would never read the rest, for which its sender waits.
+		go func() { _ = pump(io.Discard, conn) }() // It ends with the connection.
 	}
 	<-received.Done()
 	_ = stream.Reset()     // It does nothing to one that both sides have closed.

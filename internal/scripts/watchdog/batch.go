@@ -32,7 +32,7 @@ func (w *watchdog) regainGrace() {
 	if w.completedByItself() && Now() < w.killAt {
 		ended := proto.CloneOf(w.state)
 		ended.Outcome = EndedBySlurm
-		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(Now(), core.Time(w.state.Stopped).Add(slurmsTurn))))
+		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(Now(), core.Time(w.state.Stopped).Add(SlurmsTurn))))
 	}
 }
 
@@ -40,12 +40,12 @@ func (w *watchdog) completedByItself() bool {
 	return w.verdict == wire.Outcome_OUTCOME_COMPLETED && !w.state.Killed
 }
 
-// slurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
-const slurmsTurn = 2 * time.Second
+// SlurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
+const SlurmsTurn = 2 * time.Second
 
 func (w *watchdog) endOfSlurmsTurn() core.Time {
 	cutoff, _ := w.cutoff()
-	return min(Now().Add(slurmsTurn), w.fence.At, cutoff)
+	return min(Now().Add(SlurmsTurn), w.fence.At, cutoff)
 }
 
 // awaitSignal waits for the watchdog's own, if any process is left to have a grace.
@@ -70,15 +70,15 @@ func (w *watchdog) terminate() {
 		go w.tree.signal(syscall.SIGTERM)
 		return
 	}
-	var turnEnds core.Time
+	turnEnds, stopped := core.Time(0), core.Time(w.state.Stopped)
 	if w.completedByItself() {
-		turnEnds = w.endOfSlurmsTurn()
+		turnEnds, stopped = w.endOfSlurmsTurn(), stopped.Add(SlurmsTurn)
 		w.killAt = max(w.killAt, agent.KillTime(w.order, w.state, w.fence.Fence, turnEnds))
 	}
 	go func() {
 		// If it was told, Slurm or a shutdown has signalled them all with the watchdog.
 		if w.awaitSignal(turnEnds); !w.wasTold() {
-			sruns := srunsWithSteps()
+			sruns := srunsWithSteps(glimpse(), stopped) // The guards take any later one for a step of the grace.
 			w.shield.raise(sruns)
 			w.tree.signal(syscall.SIGTERM, sruns...) // The guards signal their tasks.
 		}

@@ -13,7 +13,7 @@ import (
 
 // fillDisk makes every write in the share's folder fail, by putting folders where its drafts would go.
 func (r *rig) fillDisk() {
-	for _, name := range []string{reportFile, rosterFile, signalsFile} {
+	for _, name := range []string{reportFile, rosterFile, signalsFile, receiptFile} {
 		draft := r.scripts.handles[r.order.Share].folder.path(name + ".new")
 		r.eventually("no draft is being written", func() bool { return os.Mkdir(draft, 0o700) == nil })
 	}
@@ -45,6 +45,22 @@ func TestAFullDiskHoldsUpNoWordBetweenAgentAndWatchdog(t *testing.T) {
 		records, _ := filepath.Glob(filepath.Join(r.dir, "*", specFile))
 		return len(records) == 0
 	})
+}
+
+func TestAFullDiskHoldsUpNoReceipt(t *testing.T) {
+	r := newRig(t, "echo $$ >pids; "+awaitsEnd)
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.fillDisk()
+	r.write("end", "")
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+	left := func() bool {
+		receipts, _ := filepath.Glob(filepath.Join(r.work, ".tutti-*-completed-*"))
+		return len(receipts) > 0
+	}
+	r.eventually("there is a receipt", left)
+	r.scripts.Forget(r.order.Share)
+	r.eventually("it is removed", func() bool { return !left() })
 }
 
 func TestAFullDiskHoldsUpNoRoster(t *testing.T) {

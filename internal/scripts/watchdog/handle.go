@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ type handle struct {
 	leaving   chan struct{} // closed once the latest file is written
 	ended     chan struct{} // closed once the watchdog is gone, or has told of the end
 	concluded chan struct{} // closed once its end has been posted
+	givenUp   atomic.Bool   // set by an order to stop for anything but a completion
 
 	// The scripts' lock guards the state that was last posted, unless that was the end, and the last sign of life.
 	posted *wire.ShareState

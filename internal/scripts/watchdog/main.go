@@ -91,6 +91,7 @@ func Main(args []string) error {
 	}
 	w.run()
 	removeScratch(spec)
+	err = w.leaveReceipt()
 	<-w.recorder.done
-	return w.leaveReceipt()
+	return err
 }

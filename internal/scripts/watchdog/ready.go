@@ -89,7 +89,11 @@ func (w *watchdog) coordinate() core.Time {
 		_, _ = r.orders.Write([]byte{0}) // A prober that has died is about to be reaped.
 	}
 	due := r.since + core.Time(w.state.FrozenFor+terms.Limit)
-	if Now() >= due {
+	switch {
+	case Now() < due:
+	case r.exit != nil:
+		w.failUnready(jobspec.NotReadyAtExit + ", and its ready command was still running at its ready_limit")
+	default:
 		w.failUnready(jobspec.NotReadyWithin(terms))
 	}
 	return due

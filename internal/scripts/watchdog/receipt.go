@@ -38,29 +38,61 @@ const (
 	longestReceipt = 16 << 10
 )
 
-// leaveReceipt follows the record of the end. The agent removes that once a scheduler has saved it.
+// leaveReceipt follows the end, whose record a full disk may hold up. The agent removes that once a scheduler has saved it.
 func (w *watchdog) leaveReceipt() error {
 	end, pilot := w.state, w.order.Setting.GetBatchEnv() != nil
 	if pilot || standsBy(w.order) || end.Outcome != wire.Outcome_OUTCOME_COMPLETED || end.Killed {
 		return nil
 	}
-	_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
-	for due := Now().Add(receiptAfter); Now() < due; time.Sleep(killRetry) {
-		if !w.folder.has(specFile) {
-			return nil
-		}
+	due := Now().Add(receiptAfter)
+	select {
+	case <-w.recorder.done:
+		_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
+	case <-time.After(receiptAfter):
+	}
+	for Now() < due && w.folder.has(specFile) {
+		time.Sleep(killRetry)
+	}
+	if !w.folder.has(specFile) {
+		return nil
 	}
 	receipt := agent.BlankReceipt(w.order.Share, w.order.Job, w.order.Task, w.order.Task.Script)
 	receipt.Exit = agent.Receipted(end)
-	if err := w.folder.write(receiptFile, receipt, false); err != nil {
-		return err
+	if w.folder.write(receiptFile, receipt, false) != nil {
+		return w.leaveUncopied(receipt)
 	}
-	input, inputErr := os.Open(w.folder.path(receiptFile))
-	record, err := os.Open(w.folder.path(specFile))
-	if err = cmp.Or(inputErr, err); err != nil {
+	input, err := os.Open(w.folder.path(receiptFile))
+	if err != nil {
 		return err
 	}
 	if err := syscall.Flock(int(input.Fd()), syscall.LOCK_EX); err != nil { // The clerk keeps it.
+		return err
+	}
+	return w.sendClerk(input)
+}
+
+// leaveUncopied is for a full disk. The agent knows of no receipt until there is room for the copy, so the watchdog may have to remove it.
+func (w *watchdog) leaveUncopied(receipt *wire.Receipt) error {
+	data, dataErr := proto.Marshal(receipt)
+	input, inputErr := inMemory()
+	_, err := input.WriteAt(data, 0)
+	if err = cmp.Or(dataErr, inputErr, err); err != nil {
+		return err
+	}
+	if err := w.sendClerk(input); err != nil {
+		return err
+	}
+	<-w.recorder.done
+	if err := w.folder.write(receiptFile, receipt, false); w.folder.has(specFile) {
+		return err
+	}
+	return askClerk(removeWord, receipt, &wire.ShareState{})
+}
+
+// sendClerk has one leave a receipt.
+func (w *watchdog) sendClerk(input io.Reader) error {
+	record, err := os.Open(w.folder.path(specFile))
+	if err != nil {
 		return err
 	}
 	if stop := (&wire.ShareState{}); w.folder.read(stoppedFile, stop) == nil && stop.Downed {
@@ -83,14 +115,15 @@ func (f folder) awaitClerk(until core.Time) {
 	}
 }
 
-// FindReceipt looks for one in the background, and calls found if it is there.
+// FindReceipt looks for one in the background, and calls found with its exit or nil.
 func (s *Scripts) FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState)) {
 	exit := &wire.ShareState{}
 	var err error
 	s.background(func() { err = askClerk(findWord, blank, exit) }, func() {
-		if err == nil {
-			found(exit)
+		if err != nil {
+			exit = nil
 		}
+		found(exit)
 	})
 }
 

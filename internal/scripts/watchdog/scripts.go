@@ -242,7 +242,11 @@ func (s *Scripts) Renew(renewal *wire.Renewal) {
 
 // Kill asks for a script to be stopped, or never started.
 func (s *Scripts) Kill(order *wire.KillShare) {
-	s.handles[order.Share].ask(request{Kill: order.Outcome, AtOnce: order.AtOnce})
+	w := s.handles[order.Share]
+	w.ask(request{Kill: order.Outcome, AtOnce: order.AtOnce})
+	if order.Outcome != wire.Outcome_OUTCOME_COMPLETED {
+		w.givenUp.Store(true)
+	}
 }
 
 // Introduce leaves a roster for the script's watchdog.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/core"
 )
 
 // slurmsSrun is the command that answers SIGTERM by killing its tasks at once, unless Slurm is ending their job.
@@ -34,23 +36,31 @@ type tracedStop struct {
 	status syscall.WaitStatus
 }
 
-// srunsWithSteps returns the processes of those sruns. An srun forks once it has a step, and a site may put a wrapper
-// of that name above it. One that still waits for its turn has no task to lose, and must get none.
-func srunsWithSteps() (found []identity) {
+// srunsWithSteps returns the processes of those sruns that began before some time. An srun forks once it has a step, and a
+// site may put a wrapper of that name above it. One that still waits for its turn has no task to lose, and must get none.
+func srunsWithSteps(parentsFirst []stat, before core.Time) (found []identity) {
 	sruns := map[int]stat{}
 	words := func(p stat) []byte {
 		text, _ := readProc(fmt.Sprint(p.pid, "/cmdline")) // It may have just ended.
 		return text
 	}
-	for _, p := range glimpse() {
+	for _, p := range parentsFirst {
 		if !p.isNamed(slurmsSrun) {
 			continue
 		}
 		sruns[p.pid] = p
 		parent, below := sruns[p.parent]
-		for has := below && bytes.Equal(words(p), words(parent)); has; p, has = sruns[p.parent] {
+		for has := below && BeganBefore(parent.pid, before) && bytes.Equal(words(p), words(parent)); has; p, has = sruns[p.parent] {
 			found = append(found, p.identity())
 		}
+	}
+	return found
+}
+
+// SrunsAmong returns those of some processes, given oldest first, that belong to an srun with a step.
+func SrunsAmong(pids []int) (found []int) {
+	for _, p := range srunsWithSteps(statsOf(pids), core.Never) {
+		found = append(found, p.pid)
 	}
 	return found
 }

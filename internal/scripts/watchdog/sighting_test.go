@@ -1,11 +1,13 @@
 package watchdog
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -51,25 +53,42 @@ func TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking(t *testing.T) {
 	}
 }
 
+const unseenLimit = 10 * time.Second
+
 func TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither(t *testing.T) {
-	const limit = 10 * time.Second
-	for runs, want := range map[time.Duration]wire.Outcome{0: wire.Outcome_OUTCOME_COMPLETED, limit + time.Second: wire.Outcome_OUTCOME_TIMEOUT} {
+	for runs, want := range map[time.Duration]wire.Outcome{0: wire.Outcome_OUTCOME_COMPLETED, unseenLimit + time.Second: wire.Outcome_OUTCOME_TIMEOUT} {
 		t.Run(want.String(), func(t *testing.T) {
 			r := newRig(t, "echo $$ >pids; "+awaitsEnd)
-			r.order.Task.Limit = int64(limit)
-			r.scripts.Start(r.order)
-			started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
-			f, watchdog, script, heard := r.scripts.handles[r.order.Share].folder, r.watchdogPid(), r.pids(1)[0], Now()
-			r.eventually("it has settled down", func() bool { return f.lastHeartbeat() > heard.Add(longestNap) })
-			r.scripts.Close()
-			r.send(syscall.SIGSTOP, watchdog)
-			time.Sleep(started.Add(runs).Sub(Now()))
-			r.write("end", "")
-			r.eventually("the script has exited", func() bool { return !alive(script) })
-			time.Sleep(started.Add(limit + time.Second).Sub(Now()))
-			r.send(syscall.SIGCONT, watchdog)
-			r.open()
+			r.exitUnseen(runs)
 			r.awaitEnd(want)
 		})
 	}
+}
+
+func TestKnownAnUnseenOverrunPastTheFenceCompletes(t *testing.T) {
+	r := newRig(t, "echo $$ >pids; "+awaitsEnd)
+	r.order.Fence = int64(Now().Add(unseenLimit))
+	r.exitUnseen(unseenLimit + time.Second)
+	var wrong error
+	if end := r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED }); end.Outcome == wire.Outcome_OUTCOME_COMPLETED {
+		wrong = errors.New("it ran past its limit, and has completed")
+	}
+	knownbug.Expect(t, "E24", wrong)
+}
+
+// exitUnseen has a script run for so long, while its agent and its watchdog are away until after its limit.
+func (r *rig) exitUnseen(runs time.Duration) {
+	r.order.Task.Limit = int64(unseenLimit)
+	r.scripts.Start(r.order)
+	started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
+	f, watchdog, script, heard := r.scripts.handles[r.order.Share].folder, r.watchdogPid(), r.pids(1)[0], Now()
+	r.eventually("it has settled down", func() bool { return f.lastHeartbeat() > heard.Add(longestNap) })
+	r.scripts.Close()
+	r.send(syscall.SIGSTOP, watchdog)
+	time.Sleep(started.Add(runs).Sub(Now()))
+	r.write("end", "")
+	r.eventually("the script has exited", func() bool { return !alive(script) })
+	time.Sleep(started.Add(unseenLimit + time.Second).Sub(Now()))
+	r.send(syscall.SIGCONT, watchdog)
+	r.open()
 }

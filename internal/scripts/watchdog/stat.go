@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -50,6 +52,16 @@ func statOf(pid int) (stat, error) {
 func BeganBefore(pid int, at core.Time) bool {
 	p, err := statOf(pid)
 	return err == nil && p.start < uint64(time.Duration(at)/clockTick)
+}
+
+// OldestFirst returns some processes in the order in which they began.
+func OldestFirst(pids []int) []int {
+	starts := map[int]uint64{}
+	for _, pid := range pids {
+		p, _ := statOf(pid) // One that has ended may come anywhere.
+		starts[pid] = p.start
+	}
+	return slices.SortedFunc(maps.Keys(starts), func(a, b int) int { return cmp.Or(cmp.Compare(starts[a], starts[b]), a-b) })
 }
 
 // dead reports whether a process only waits to be reaped. Its first thread can end before the others.

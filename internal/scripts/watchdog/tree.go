@@ -199,7 +199,7 @@ func identities(processes []stat) (all []identity) {
 
 // glimpse lists the processes below this one, parents first, at a cost that does not depend
 // on the machine's others. It may miss any while one of them starts or ends.
-func glimpse() (found []stat) {
+func glimpse() []stat {
 	if childless() {
 		return nil
 	}
@@ -207,6 +207,11 @@ func glimpse() (found []stat) {
 	if !known {
 		return descendants()
 	}
+	return statsOf(pids)
+}
+
+// statsOf leaves out the processes that have ended.
+func statsOf(pids []int) (found []stat) {
 	for _, pid := range pids {
 		if p, err := statOf(pid); err == nil {
 			found = append(found, p)

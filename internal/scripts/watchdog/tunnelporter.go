@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync/atomic"
@@ -37,9 +36,12 @@ type tunnelPorter struct {
 	order *wire.StartShare
 	load  load
 	notes chan porterNote
-	// left is closed when the agent lets go of its scripts.
+	// left is closed when the agent lets go of its scripts, and done once the porter has gone after the script's end.
 	left  <-chan struct{}
+	done  chan struct{}
 	state *wire.ShareState
+	// inTouch is the core.Time at which it last said that a tunnel works.
+	inTouch atomic.Int64
 }
 
 func (p *tunnelPorter) Answer(visit *wire.Visit) {
@@ -60,6 +62,13 @@ func (p *tunnelPorter) Close() {
 
 // keep sees to it that the script has a porter until its end. Ports is nil for an adopted script, which should have one.
 func (p *tunnelPorter) keep(ports farPorts) {
+	defer func() {
+		select {
+		case <-p.left:
+		default:
+			close(p.done)
+		}
+	}()
 	for ; ; ports = nil {
 		conn, err := step.DialPorter(p.load.Mark)
 		if err != nil {
@@ -117,19 +126,22 @@ func (p *tunnelPorter) brief(conn net.Conn) (over bool) {
 	defer conn.Close()
 	gone := make(chan struct{})
 	go func() {
-		_, _ = io.Copy(io.Discard, conn) // It says nothing.
-		close(gone)
+		defer close(gone)
+		for signs := make([]byte, 256); ; p.inTouch.Store(int64(Now())) {
+			if _, err := conn.Read(signs); err != nil {
+				return
+			}
+		}
 	}()
 	for {
 		select {
 		case <-gone:
-			return false
+			return over
 		case <-p.left:
 			return true
 		case note := <-p.notes:
-			if _ = json.NewEncoder(conn).Encode(note); note.End != nil { // It fails only if the porter is gone.
-				return true
-			}
+			_ = json.NewEncoder(conn).Encode(note) // It fails only if the porter is gone.
+			over = over || note.End != nil
 		}
 	}
 }
@@ -169,12 +181,11 @@ func carryTunnels(l load, boards tunnel.Boards) error {
 		ended <- l.Folder.report(order.Share).State
 	}()
 	end.Follow(<-ended)
-	own.Close()
 	end.Close()
-	return nil
+	return own.Close()
 }
 
-func hearAgent(conn *net.UnixConn, agents *atomic.Int32, end tunnelEnd, ended chan<- *wire.ShareState) {
+func hearAgent(conn *net.UnixConn, agents *atomic.Int32, end ownEnd, ended chan<- *wire.ShareState) {
 	defer conn.Close()
 	if caller, err := step.PeerOf(conn); err != nil || int(caller.Uid) != os.Geteuid() {
 		return
@@ -183,10 +194,24 @@ func hearAgent(conn *net.UnixConn, agents *atomic.Int32, end tunnelEnd, ended ch
 	defer agents.Add(-1)
 	for notes, note := json.NewDecoder(conn), (porterNote{}); notes.Decode(&note) == nil; note = (porterNote{}) {
 		if note.End != nil {
-			ended <- note.End
+			go showTouch(conn, end.End)
+			ended <- note.End // The connection stays open for as long as there is something to carry.
+		} else {
+			go end.Answer(note.Visit)
+		}
+	}
+}
+
+// showTouch sends an agent a byte for each second in which a tunnel works, until that agent has gone.
+func showTouch(agent net.Conn, end *tunnel.End) {
+	for ; ; time.Sleep(time.Second) {
+		var sign []byte
+		if end.InTouch() {
+			sign = []byte{1}
+		}
+		if _, err := agent.Write(sign); err != nil {
 			return
 		}
-		go end.Answer(note.Visit)
 	}
 }
 

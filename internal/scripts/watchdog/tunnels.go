@@ -2,10 +2,14 @@ package watchdog
 
 import (
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/tunnel"
 )
@@ -61,7 +65,7 @@ func (f farPorts) close() {
 }
 
 // lead has this process carry the ports' connections.
-func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards, script folder) tunnelEnd {
+func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards, script folder) ownEnd {
 	end := tunnel.NewEnd(order, boards)
 	go end.WatchCuts(script.noteCut)
 	for piece, r := range f {
@@ -91,20 +95,52 @@ func (s *Scripts) openTunnels(w *handle, ports farPorts) {
 	case s.Host.PorterEnv == nil:
 		s.tunnels[order.Share] = ports.lead(order, s.Host.Boards, w.folder)
 	default:
-		p := &tunnelPorter{host: &s.Host, order: proto.CloneOf(order), load: load{Mark: filepath.Base(w.spec.Scratch), Folder: w.folder}, notes: make(chan porterNote), left: s.closed}
+		p := &tunnelPorter{
+			host: &s.Host, order: proto.CloneOf(order), load: load{Mark: filepath.Base(w.spec.Scratch), Folder: w.folder},
+			notes: make(chan porterNote), left: s.closed, done: make(chan struct{}),
+		}
 		s.tunnels[order.Share] = p
 		go p.keep(ports)
 	}
 }
 
-// tellTunnels returns the news that it is given.
+// tellTunnels returns the news that it is given, less the ends that must wait for them.
 func (s *Scripts) tellTunnels(news []*wire.ShareState) []*wire.ShareState {
-	for _, state := range news {
-		if end := s.tunnels[state.Share]; end != nil {
-			end.Follow(state)
+	for i, state := range news {
+		end := s.tunnels[state.Share]
+		if end == nil {
+			continue
+		}
+		end.Follow(state)
+		completed := state.Phase == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED
+		if porter, is := end.(*tunnelPorter); is && completed && porter.order.Task.Feeds { // A pilot has its bridge wait instead.
+			news[i] = s.awaitDelivery(porter, state)
 		}
 	}
 	return news
+}
+
+// awaitDelivery keeps a script's end back until its last bytes have crossed, since a far service is stopped for that end.
+// It keeps the node up to the script's limit, but past its lease, which grows no more, only while a tunnel works. It returns what to say meanwhile, which is as in a grace.
+func (s *Scripts) awaitDelivery(porter *tunnelPorter, end *wire.ShareState) *wire.ShareState {
+	w, exited := s.handles[end.Share], proto.CloneOf(end)
+	exited.Phase, exited.Ended = wire.ShareState_PHASE_RUNNING, 0
+	lease, _ := agent.Cutoff(porter.order, core.Time(end.Started), end, agent.Fence{})
+	limit := agent.Limit(porter.order, core.Time(end.Started), end, agent.Fence{})
+	cutoff := func() core.Time { return max(lease, min(limit, core.Time(porter.inTouch.Load()).Add(tether.Patience))) }
+	porter.inTouch.Store(int64(Now())) // A new agent has yet to hear from it.
+	s.closeTunnels(end.Share)
+	go func() {
+		defer s.postEnd(w, end)
+		for Now() < cutoff().Add(core.KillGrace/2) && !w.givenUp.Load() {
+			select {
+			case <-porter.done:
+				return
+			case <-time.After(longestNap):
+			}
+		}
+	}()
+	return exited
 }
 
 func (s *Scripts) closeTunnels(share uint64) {

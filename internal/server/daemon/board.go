@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/tether"
@@ -87,8 +88,13 @@ func (d *daemon) pass(call *tether.Call, passage *wire.Passage) {
 	case passage.Partner != 0:
 		open := func(ctx context.Context) (net.Conn, error) { return d.border.Open(ctx, int(passage.Partner)) }
 		tether.Forward(call, []tether.Dialer{tether.Saying(&wire.Passage{Token: passage.Token, Abroad: true, Hail: passage.Hail}, open)})
-	case d.askLeader(passage) != nil:
-		d.board.Serve(call)
+	default:
+		switch d.askLeader(passage).(type) {
+		case *tuttiv1.VisitResponse:
+			d.board.Serve(call)
+		case *tuttiv1.PieceRun: // The piece that it wants has ended.
+			d.board.TurnAway(call)
+		}
 	}
 }
 

@@ -221,18 +221,17 @@ func anySet(*tuttiv1.NodeSet) bool { return true }
 // A window is there only if a stopped site could not be asked about it, or if it was booked during the move.
 func (s *Site) carryDrains(ctx context.Context, old *site.Cluster, nodes *tuttiv1.NodesResponse, moved map[string]core.Addr) error {
 	reasons := map[string]string{}
-	note := func(list, reason string) {
-		names, _ := hostlist.Expand(list) // A scheduler wrote it.
-		for _, name := range names {
-			reasons[name] = reason
-		}
-	}
 	for _, w := range nodes.Windows {
-		note(w.Nodes, "it left a maintenance window behind in "+old.Name)
+		for name := range closedBy(old, w) {
+			reasons[name] = "it left a maintenance window behind in " + old.Name
+		}
 	}
 	for _, set := range slices.Concat(nodes.Sets, nodes.RemovedDrains) {
 		if set.Drained {
-			note(set.Names, set.Reason)
+			names, _ := hostlist.Expand(set.Names) // A scheduler wrote it.
+			for _, name := range names {
+				reasons[name] = set.Reason
+			}
 		}
 	}
 	carried := map[movedDrain][]string{}

@@ -45,6 +45,7 @@ func DrainMoving(ctx context.Context, s *site.Site, revision *folder.Revision) (
 			}
 		}
 	}
+	drained = append(drained, drainResliced(s, revision.Before)...)
 	arrived, err := recordDrains(ctx, caller, s, revision.Before)
 	return append(drained, arrived...), err
 }

@@ -77,13 +77,24 @@ func checkLeaving(ctx context.Context, caller admin.Caller, old *site.Cluster, l
 		return fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", hostlist.Compress(names), old.Name)
 	}
 	for _, w := range nodes.Windows {
-		closed := map[string]bool{}
-		addNames(closed, w.Nodes)
+		closed := closedBy(old, w)
 		if i := slices.IndexFunc(names, func(name string) bool { return closed[name] }); i >= 0 {
 			return fmt.Errorf("%s cannot move to another cluster while it is in the window %q of %s: remove that, and add it again after the move", names[i], w.Name, old.Name)
 		}
 	}
 	return stillTaken(old, leaving, nodes, inTheWay)
+}
+
+// closedBy returns the nodes that a window names, by their own names or their machines'.
+func closedBy(c *site.Cluster, w *tuttiv1.Window) map[string]bool {
+	closed, naming := map[string]bool{}, c.Naming()
+	addNames(closed, w.Nodes)
+	for _, n := range c.Nodes {
+		if closed[naming.Machine(n.Name)] {
+			closed[n.Name] = true
+		}
+	}
+	return closed
 }
 
 // mayGetBusy does not trust the drain of a node that cannot launch jobs, which ends by itself.

@@ -69,6 +69,7 @@ func checkRenames(ctx context.Context, caller admin.Caller, old *site.Cluster, n
 	}
 	if nodes := askBriefly(ctx, caller, old); nodes != nil {
 		taken := namesIn(nodes, inTheWay)
+		addNames(taken, nodes.RemovedBusy)
 		names = slices.DeleteFunc(names, func(name string) bool { return !taken[name] })
 	}
 	if len(names) == 0 {

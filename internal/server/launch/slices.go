@@ -12,8 +12,9 @@ import (
 )
 
 // reslicedNow returns those of a cluster's nodes before a revision whose machines it divides in another way.
+// If it puts a machine back, those are removed ones, which may still have jobs.
 func reslicedNow(s *site.Site, old *site.Cluster, before site.Roster) (names []string) {
-	if !slices.ContainsFunc(s.Clusters, (*site.Cluster).HasSlices) {
+	if old.Group > len(before.Clusters) || !slices.ContainsFunc(s.Clusters, (*site.Cluster).HasSlices) {
 		return nil
 	}
 	inUse, was, is := namesInUse(before), map[string]int{}, map[string]int{}
@@ -29,20 +30,63 @@ func reslicedNow(s *site.Site, old *site.Cluster, before site.Roster) (names []s
 	for name, group := range inUse {
 		was[namings[group].Machine(name)]++
 	}
+	had := before.Clusters[old.Group-1].Slices()
 	for _, n := range old.Nodes {
-		if machine := namings[old.Group].Machine(n.Name); inUse[n.Name] == old.Group && is[machine] != 0 && is[machine] != was[machine] {
+		machine := namings[old.Group].Machine(n.Name)
+		mayBeBusy := inUse[n.Name] == old.Group || was[machine] == 0 && had[n.Name] != 0
+		if mayBeBusy && is[machine] != 0 && is[machine] != had[n.Name] {
 			names = append(names, n.Name)
 		}
 	}
 	return names
 }
 
+// movedAmong returns those of such nodes whose machines go to another cluster, and the nodes that they become there.
+func movedAmong(resliced []string, old, to *site.Cluster) (left, arrived []string) {
+	if resliced == nil || old == to {
+		return nil, nil
+	}
+	oldNaming, naming, had := old.Naming(), to.Naming(), map[string][]string{}
+	for _, name := range resliced {
+		had[oldNaming.Machine(name)] = append(had[oldNaming.Machine(name)], name)
+	}
+	for _, n := range to.Nodes {
+		machine := naming.Machine(n.Name)
+		if names, moves := had[machine]; moves && !n.Removed {
+			left, arrived, had[machine] = append(left, names...), append(arrived, n.Name), nil
+		}
+	}
+	return left, arrived
+}
+
+// drainResliced puts a drain of such nodes in the roster, and returns a line on each. No drain can follow them by name.
+func drainResliced(s *site.Site, before site.Roster) (drained []string) {
+	for _, old := range s.Clusters {
+		resliced := reslicedNow(s, old, before)
+		for _, c := range s.Clusters {
+			if _, names := movedAmong(resliced, old, c); names != nil {
+				drain := site.Drain{Nodes: hostlist.Compress(names), Reason: "it has come from " + old.Name + ", and been sliced anew", Layouts: len(c.Layouts)}
+				c.Drains, drained = append(c.Drains, drain), append(drained, drainedLine(c, drain.Nodes, drain.Reason))
+			}
+		}
+	}
+	return drained
+}
+
 // checkReslicing refuses such a revision unless they are idle and will stay so. A job on one would overlap the new ones.
 func checkReslicing(ctx context.Context, caller admin.Caller, s *site.Site, old *site.Cluster, before site.Roster) error {
-	if names := reslicedNow(s, old, before); checkRenames(ctx, caller, old, slices.Clone(names), mayGetBusy) != nil {
+	names := reslicedNow(s, old, before)
+	if checkRenames(ctx, caller, old, slices.Clone(names), mayGetBusy) != nil {
 		return fmt.Errorf("this edit changes the slices of %s: drain them, and wait until %s shows them idle", hostlist.Compress(hostlist.WithSlices.Machines(names)), old.Name)
 	}
-	return nil
+	leaving := map[string]core.Addr{}
+	for _, c := range s.Clusters {
+		left, _ := movedAmong(names, old, c)
+		for _, name := range left {
+			leaving[name] = core.Addr{Peer: core.Peer{Group: c.Group}}
+		}
+	}
+	return checkLeaving(ctx, caller, old, leaving, mayGetBusy)
 }
 
 // restartResliced restarts the agents of a cluster's machines whose slices have ever changed, if its leader does not take their nodes.

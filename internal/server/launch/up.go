@@ -184,6 +184,7 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		s.noteUnlisted(ctx, caller)
 	}
 	if err == nil {
+		s.Drained = append(s.Drained, drainResliced(s.Config, revision.Before)...)
 		err = revision.Save()
 	}
 	if err != nil {

@@ -56,7 +56,7 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	case label != bridge.Pulse && label != starterLabel:
 		j.Label, j.Name, j.User = label, r["Name"], id.User
 	case id.User == root:
-		j.Label, j.Name = label, r["Name"]
+		j.Label, j.Name, j.Signed = label, r["Name"], r["admin_comment"] == signature
 	}
 	return j
 }

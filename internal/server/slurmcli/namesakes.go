@@ -9,10 +9,10 @@ import (
 	"tutti/internal/scripts/batchjob"
 )
 
-// Anyone can give a job the name of one of the bridge's. Only one that has the root folder, and no script
-// but the bridge's, counts as that. So a job that has any work of its own is left alone.
+// Anyone can give a job the name of one of the bridge's. Only one that has no script but the bridge's counts as that.
+// So a job that has any work of its own is left alone. Until the script is known the folder decides, though a plug-in may change it.
 
-// namesakeField is set in the record of a job that has another script.
+// namesakeField is set in the record of any other.
 const namesakeField = "namesake"
 
 // scriptsTime is how long one scan goes on asking for scripts.
@@ -22,15 +22,21 @@ func (r record) jobID() bridge.JobID {
 	return bridge.JobID{Number: uint64(r.number("JobID")), User: r["UserName"], Submitted: r.time("SubmitTime")}
 }
 
-// markNamesakes reads the script of each job that has such a name and could run, until Slurm has given it once.
+// markNamesakes reads the script of each job that has such a name and could run or has another folder, until Slurm has given it once.
 func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 	found, began := map[bridge.JobID]bool{}, time.Now()
 	c.mu.Lock()
 	given := c.given
 	c.given = nil
 	c.mu.Unlock()
-	for _, r := range jobs {
-		if label := c.labelOfJob(r); label == "" || label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver) {
+	// The pulse goes first, since a reaper that misses it sweeps.
+	isPulse := func(r record) bool { return c.labelOfJob(r) == bridge.Pulse }
+	pulses := slices.DeleteFunc(slices.Clone(jobs), func(r record) bool { return !isPulse(r) })
+	for _, r := range append(pulses, slices.DeleteFunc(slices.Clone(jobs), isPulse)...) {
+		// A receipt's comment says more than its folder, and a piece whose receipt is missed gets a false verdict.
+		label := c.labelOfJob(r)
+		moved := r[folderField] != "/" && r.receipt(label) == nil
+		if label == "" || !moved && (label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver)) {
 			continue
 		}
 		is, known := c.namesakes[r.jobID()]
@@ -43,7 +49,7 @@ func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 		if known {
 			found[r.jobID()] = is
 		}
-		if is {
+		if is || moved && !known {
 			r[namesakeField] = "yes"
 		}
 	}
@@ -52,7 +58,7 @@ func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 
 // labelOfJob is "" for a job that only has the name of one of the bridge's.
 func (c *Client) labelOfJob(r record) string {
-	if r[folderField] != "/" || r[namesakeField] != "" {
+	if r[namesakeField] != "" {
 		return ""
 	}
 	return c.labelOf(r["Name"])

@@ -2,7 +2,6 @@ package slurmcli
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -50,15 +49,6 @@ func (c *Client) sign(pulse *bridge.Job) error {
 	return c.update(pulse, "AdminComment="+signature)
 }
 
-func (c *Client) isSigned(pulse *bridge.Job) (bool, error) {
-	if isTrigger(pulse) {
-		words, err := c.readTriggers(c.pulseCommand())
-		return words[signature] != "", err
-	}
-	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse.ID))
-	return len(records) == 1 && records[0]["admin_comment"] == signature, err
-}
-
 func (c *Client) pulseCommand() string { return "/bin/true " + c.prefix + bridge.Pulse + " " }
 
 func (c *Client) addToPulse(word string) error {
@@ -97,7 +87,7 @@ func (c *Client) addTriggerPulse(found *leftovers) error {
 	if len(words) == 0 {
 		return err
 	}
-	found.pulse, found.signed = &bridge.Job{Label: bridge.Pulse}, words[signature] != ""
+	found.pulse = &bridge.Job{Label: bridge.Pulse, Signed: words[signature] != ""}
 	found.jobs = append(found.jobs, *found.pulse)
 	for word := range words {
 		if seconds, err := strconv.ParseInt(word, 10, 64); err == nil && time.Unix(seconds, 0).After(found.deadline) {

@@ -44,10 +44,10 @@ func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 		return err
 	}
 	c.mu.Lock()
-	if c.pulse == nil || c.pulseAt.IsZero() {
+	if c.pulse == nil {
 		c.pulseAt = time.Now()
 	}
-	pulse, pulseAt, reaperAt := c.pulse, c.pulseAt, c.reaperAt
+	pulse, last, reaperAt := c.pulse, c.last, c.reaperAt
 	c.mu.Unlock()
 	// The last reaper will have left if it found no pulse.
 	switch err := c.beat(config, pulse, fmt.Sprint(int64(until.Seconds()))); {
@@ -56,14 +56,14 @@ func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 	case err != nil:
 		return err
 	case pulse != nil && time.Since(reaperAt) < reaperGap:
-		return c.checkReaper(pulse, pulseAt)
+		return last.Unreaped
 	case config.barsRoot && sponsor.User == "":
 		return nil
 	}
 	if err = c.startReaper(config, sponsor); err != nil {
 		reaperAt, err = time.Time{}, fmt.Errorf("%w: %w", bridge.ErrNoReaper, err)
 	} else if reaperAt = time.Now(); pulse != nil {
-		err = c.checkReaper(pulse, pulseAt)
+		err = last.Unreaped
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -80,16 +80,17 @@ func (c *Client) held(config *config, label string, args ...string) command {
 	return cmd
 }
 
-// checkReaper complains if no reaper has signed the pulse, well after that was made.
-func (c *Client) checkReaper(pulse *bridge.Job, made time.Time) error {
+// checkReaper complains of a pulse that no reaper has signed, if that was made long enough ago. Slurm knows
+// when a job was, whoever led then. Triggers have no date, so those that another replica made count as old.
+func (c *Client) checkReaper(unsigned *bridge.Job) error {
+	made := time.Unix(0, int64(unsigned.Submitted))
+	if isTrigger(unsigned) {
+		made = c.pulseAt
+	}
 	if time.Since(made) < reaperDue {
 		return nil
 	}
-	signed, err := c.isSigned(pulse)
-	if err == nil && !signed {
-		err = fmt.Errorf("%w: it needs %s, and Slurm's commands in %s", bridge.ErrNoReaper, c.Program, c.Commands)
-	}
-	return err
+	return fmt.Errorf("%w: it needs %s, and Slurm's commands in %s", bridge.ErrNoReaper, c.Program, c.Commands)
 }
 
 func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err error) {
@@ -180,7 +181,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 			time.Sleep(reaperGrace)
 		case time.Now().Before(found.deadline):
 			stopped = false
-			if !found.signed {
+			if !found.pulse.Signed {
 				_ = c.sign(found.pulse) // The next look tries again.
 			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
@@ -231,7 +232,6 @@ type leftovers struct {
 	guests   []bridge.Job
 	pulse    *bridge.Job
 	deadline time.Time
-	signed   bool
 	// blank has the receipts that do not say how their pilots' jobs ended, and ends has
 	// that text for each job that is over.
 	blank []bridge.Job
@@ -287,7 +287,7 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 	default:
 		l.jobs = append(l.jobs, j)
 		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && deadline.After(l.deadline) {
-			l.pulse, l.deadline, l.signed = &j, deadline, r["admin_comment"] == signature
+			l.pulse, l.deadline = &j, deadline
 		}
 	}
 }

@@ -34,6 +34,9 @@ func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bri
 			c.pulse = &j
 		}
 	}
+	if c.pulse != nil && !c.pulse.Signed {
+		s.Unreaped = c.checkReaper(c.pulse)
+	}
 	return s, nil
 }
 

@@ -61,7 +61,7 @@ type Client struct {
 	given []uint64
 	// last is the last scan, or nil.
 	last *bridge.Scan
-	// pulse is the job that KeepAlive keeps, or nil. It has done so since pulseAt, and last called for a reaper at reaperAt.
+	// pulse is the job that KeepAlive keeps, or nil. It last made one at pulseAt, and last called for a reaper at reaperAt.
 	pulse             *bridge.Job
 	pulseAt, reaperAt time.Time
 }

@@ -186,6 +186,27 @@ func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
 	}
 }
 
+func TestANewLeaderKnowsThatNoReaperHasComeForAnOldPulse(t *testing.T) {
+	for _, test := range []struct {
+		age       time.Duration
+		signature string
+		want      error
+	}{{time.Hour, "", bridge.ErrNoReaper}, {time.Hour, signature, nil}, {0, "", nil}} {
+		c := canned(t, "", fmt.Sprintf("1¦N/A¦PENDING¦0¦%d¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦%s¦n1¦¦¦¦¦¦¦¦¦",
+			time.Now().Add(-test.age).Unix(), test.signature), "")
+		s, err := c.Scan(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !errors.Is(s.Unreaped, test.want) {
+			t.Errorf("for %+v its first scan says %v", test, s.Unreaped)
+		}
+	}
+	if err := new(Client).checkReaper(&bridge.Job{Label: bridge.Pulse}); !errors.Is(err, bridge.ErrNoReaper) {
+		t.Errorf("for another's triggers it says %v", err)
+	}
+}
+
 func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
 	// The second and third have the numbers of pilots that a crash of Slurm has lost.
 	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦

@@ -1,0 +1,90 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+)
+
+// flood says if Slurm has more jobs than one workflow calls for.
+func (s *bridgedSite) flood() error {
+	if names := strings.Fields(s.slurm(ash, "squeue", "--noheader", "--format=%j")); len(names) > 10 {
+		return fmt.Errorf("the queue has %v", names)
+	}
+	return nil
+}
+
+func TestBridgeFloodsNoQueueWhosePluginRenamesJobs(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.plugIn(`job.name = "site." .. job.name`)
+	s.await(s.submit(s.workflow("true", "true")).Id, "its end or a flood", func(job *tuttiv1.Job) bool { return job.Ended != 0 || s.flood() != nil })
+	knownbug.Expect(t, "T29-9", s.flood())
+}
+
+func TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	spec := s.workflow(counted+"until [ -e enough ]; do sleep 0.1; done; echo yes > done", counted)
+	spec.Pieces[0].Nodes = 1
+	id := s.submit(spec).Id
+	s.read("runs-0")
+	time.Sleep(3 * time.Second)
+	n.cut("ash1")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DOWN", "Reason=test")
+	s.awaitFate(id)
+	s.touch("enough")
+	s.read("done")
+	time.Sleep(5 * time.Second)
+	dead := exec.Command(s.work+"/tutti", "dead", "ash1")
+	dead.Env = []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
+	check(t, dead.Run())
+	job := s.await(id, "its end or a hold", func(job *tuttiv1.Job) bool {
+		return job.Ended != 0 || job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	})
+	t.Run("runs", func(t *testing.T) {
+		if job.Ended == 0 {
+			t.Skip("the bridge was too slow to see the pilot fall silent, and so held the workflow")
+		}
+		var wrong error
+		if job.Attempt > 1 {
+			wrong = fmt.Errorf("it completed at attempt %d", job.Attempt)
+		}
+		knownbug.Expect(t, "E1", wrong)
+	})
+}
+
+func TestBridgeHoldsAPieceThatFailsAfterACutAmongItsNodes(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	id := s.submit(s.workflow(counted+"until [ -e enough ]; do sleep 0.1; done; exit 1", counted)).Id
+	s.read("runs-0")
+	time.Sleep(5 * time.Second)
+	mend := n.cut("ash2")
+	time.Sleep(8 * time.Second)
+	s.touch("enough")
+	check(t, mend())
+	job, held := s.awaitFate(id)
+	t.Run("fate", func(t *testing.T) {
+		if !held && job.Attempt > 1 {
+			t.Skip("the cut outlasted a lease that was slow to grow")
+		}
+		var wrong error
+		if job.Summary.State == tuttiv1.State_STATE_FAILED {
+			wrong = fmt.Errorf("it has failed for good: %s", job.Summary.Reason)
+		}
+		knownbug.Expect(t, "E11", wrong)
+	})
+}
