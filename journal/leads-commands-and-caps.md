@@ -19,8 +19,9 @@ Model testers left these at 1eb30806, with no script.
 | Workflows of priority -1 are displaced in a loop | Not tried again since F170 |
 | A waiting booking puts back an urgent job that has stopped a victim; a victim that leaves early gains it nothing | Not tried |
 
-## Seeds that still fail
+## Seeds that failed
 
+The first two below pass since [bug 5800](bugs/bug-5800-judges-and-restores.md).
 Of 198 seeds with a restore, its release, chains, caps and `keep`, ten failed. In seven the judge took a job that an admin had run again for one that had not ended, and it now goes by the first end.
 
 | Seed | What we read in it |

@@ -65,6 +65,20 @@ These keep their expected failures, and stay in the README.
 | E68 | Waiting for the plans of only those higher jobs that came first. Reading `PriorityTier` |
 | E34 | Refusing the file, or saying that it is unverified |
 
+## A third reader's answers
+
+This reader was a model too, and these replace the rows above.
+
+| Row | Answer | Why |
+| --- | --- | --- |
+| E27, E32 | Cannot be fixed | A plain power cut or upgrade looks the same, and must need no admin. |
+| E55 | Only where no agent knows | A short wait for agents is untried. |
+| F97 across a cut, E9 with its witnesses away | Those parts cannot be fixed | A cluster must serve without the parent. |
+| E56 in a group of one | That part cannot be fixed | The client sees the same bytes. |
+| E34 | Not agreed | Refusing the file is a cost, and saving its identity is untried. |
+| T26-7 | Not agreed | The manual lets such a workflow fail at once. |
+| T28-4 | Not agreed | Dating the cut is untried. |
+
 ## What came of earlier refusals
 
 | Row | Outcome | Not tried |

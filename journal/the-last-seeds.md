@@ -24,8 +24,8 @@ A tenth failure came from 100 more seeds, with bits 42+43, which were played to 
 | 8796094012293 | A replacement had its node and had yet to start. A drain dismissed such a one, and a new window did not | It started on the window's node after that was acknowledged | Fixed in 4066a547 |
 | 13194140523337, the tenth | An epilog was owed from a prolog's start or a run's. One that was set during a prolog was skipped if a stage-in followed, and no run | The next job had nodes that had not been tidied | Fixed |
 | 1139162766842770 | After an outage a booking waited for its own dropped hold's prolog, and an urgent workflow took its node | The booking failed without a run | [Open](bugs/bug-4950-a-booking-behind-its-own-prolog.md) |
-| 27373441486101421 | A workflow that a restored parent rebuilds lacks `keep_waiting` | A failed dependency cancelled it | [Open](bugs/bug-4951-what-a-restored-parent-forgets.md) |
-| 19219531973991374 | A cancelled piece's grace ended between the backup and the parent's loss | The bill was 72.1 node-seconds, and not 80.3 | [Open](bugs/bug-4951-what-a-restored-parent-forgets.md) |
+| 27373441486101421 | A workflow that a restored parent rebuilds lacks `keep_waiting` | A failed dependency cancelled it | [Since fixed](bugs/bug-4951-what-a-restored-parent-forgets.md) |
+| 19219531973991374 | A cancelled piece's grace ended between the backup and the parent's loss | The bill was 72.1 node-seconds, and not 80.3 | [Since fixed](bugs/bug-4951-what-a-restored-parent-forgets.md) |
 
 ## The judge was wrong
 

@@ -23,4 +23,4 @@ None of 42 small scenarios of such an outage, with and without a rival, showed i
 **Why it stays.** It was found too late to try a change of the planner. Two fixes are untried: keep every node that a granted booking could use until its start has passed,
 or hand a released hold's prepared nodes to the same booking's next attempt.
 
-**Test.** `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds`.
+**Test.** `TestSparesGiveWayToAnAcceptedBookingThatIsShort`.

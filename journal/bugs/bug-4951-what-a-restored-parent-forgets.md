@@ -1,6 +1,6 @@
 # Two things that a restored parent forgets
 
-**Open.** Both need the loss of all the parent's disks, and `restore --group parent`. [The last run](../the-last-seeds.md) found them too late for a change of what clusters save.
+**Since fixed, as [E23](bug-E23-restored-parent-forgets-a-grace.md) and [E8](bug-E8-rebuilt-keep-waiting.md).** Both need the loss of all the parent's disks, and `restore --group parent`. [The last run](../the-last-seeds.md) found them too late for a change of what clusters save.
 Each cause was read from the seed's log, and was not tried by an experiment.
 
 ## A cancelled piece's grace
@@ -10,7 +10,7 @@ The other two end later, and their clusters correct the restored parent's bill. 
 
 **A fix** would have a cluster keep a cancelled piece's end until the whole attempt has ended.
 
-**Test.** `TestARestoredParentChargesAGraceThatEndedAfterItsBackup`, which is expected to fail.
+**Test.** `TestARestoredParentChargesAGraceThatEndedAfterItsBackup`, which plays that seed.
 
 ## `keep_waiting`
 
@@ -19,4 +19,4 @@ An admin then gives it a new dependency, which fails. It is cancelled, though it
 
 **A fix** would send the option to the clusters, or have every rebuilt workflow keep waiting.
 
-**Test.** `TestARebuiltWorkflowKeepsWaitingIfItAskedTo`, which is expected to fail.
+**Test.** `TestARebuiltWorkflowKeepsWaitingIfItAskedTo`, which plays that seed.

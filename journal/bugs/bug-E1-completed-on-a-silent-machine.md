@@ -16,6 +16,6 @@ Later, a fence that passed with no leader, or with no other agent in touch, was 
 **Cost.** A hidden file lies in the working folder until the machine is heard, and for good if it never is.
 
 **What stays open.** With no folder that two machines share, or a cut from the file system too, the schedulers and every other machine have had the same messages as after a death ([bug 003](bug-003-completed-but-unheard.md)).
-A workflow whose whole cluster is silent runs again with no look, since another cluster may have it. A pilot on Slurm leaves only its own receipt, with Slurm.
+A workflow [with a choice](bug-T28-7-workflow-skips-the-receipt.md) whose whole cluster is silent runs again with no look, since another cluster may have it. A pilot on Slurm leaves only its own receipt, with Slurm.
 
 **Test.** `TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain` and `TestAReceiptBringsARequestForAHold`. `TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain` is expected to fail.

@@ -19,10 +19,10 @@ d400adcd requeued such a job. The tester's job then failed for good on what its 
 **Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails is held. A model tester showed that for two nodes which never had a route. Either may be a job's first node, which has always needed one.
 
 **Cuts that heal, and tunnels.** Tries at the exit came too late for a cut that had healed. Each node now tries up to three of its routes each second, and remembers three misses in a row for 15 minutes. To remember one held jobs at 1% of lost packets (T22-5). One is always its next node, so any split shows in one round.
-A tunnel that has been broken for a second, and has a connection (T22-6), leaves word with its script's watchdog. A partner's piece now tells its home of a cut. That field is optional, and the link's version had not been released, so it keeps its number.
+A tunnel that has been broken for a second leaves word with its script's watchdog. To leave out idle ones, for T22-6, [lost workflows](bug-T26-1-cut-between-two-connections.md). A partner's piece now tells its home of a cut. That field is optional, and the link's version had not been released, so it keeps its number.
 The price is that a script's own failure within 15 minutes of a cut is held. Tests: `TestAScriptThatFailsAfterACutHasHealedTellsOfIt`, `TestAPieceThatFailsAfterItsTunnelWasCutIsHeld`.
 
-**What stays open.** A cut of under 5 s, one of a network that Tutti does not use, one among a Slurm piece's own nodes, and one of a route that has not answered Tutti since the start, as through a firewall that passes only the job's port.
+**What stays open.** A cut of under 5 s, one before a tunnel's first connection, one of a network that Tutti does not use, one among a Slurm piece's own nodes, and one of a route that has not answered Tutti since the start, as through a firewall that passes only the job's port.
 To hold every job that fails while it is `unknown` is what 49f69268 did. A script's own failure while an agent is away gives the same reports, and must stand.
 
 **Test.** `TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped` and `TestAScriptThatFailsInACutBetweenItsNodesIsInDoubt`, `TestARollCallFindsACutBetweenTwoOtherNodes`, `TestAFailedScriptTellsOfThePartnersThatItCanNoLongerReach` and `TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost`. `TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow` is expected to fail.

@@ -15,4 +15,4 @@ Holding every such job was the other way, and would have undone [bug 113](bug-11
 
 Past the fence, a script that ran on looks like one that was paused with its watchdog and woke first. That has its frozen time back, and has completed in its limit. If the agent is there, it now [freezes the script at the fence](bug-E3-paused-past-the-fence.md).
 
-**Test.** `TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither`, `TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut`, `TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking` and `TestALongerLimitCountsThoughTheWatchdogWasPaused`.
+**Test.** `TestAnOverrunIsToldFromATimelyExitThoughNothingWatchedEither`, `TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut`, `TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking` and `TestALongerLimitCountsThoughTheWatchdogWasPaused`. `TestKnownAnUnseenOverrunPastTheFenceCompletes` is expected to fail.

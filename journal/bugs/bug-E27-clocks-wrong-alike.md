@@ -10,4 +10,7 @@
 
 **Tried** in 1216d08b: only an outage of under 5 s was believed. A site with right clocks and no time server then stayed down after a power cut, and `TestASiteWithNoTimeServerComesBackUnaidedIfMostClocksAgree` failed. It was removed.
 
+**Why no third act is safe.** Every wall clock, monotonic clock and disk reads the same in both cases, so whatever one site does, the other does. To hold only jobs with begin times would miss the sound site's bookings, and still date the other's jobs wrongly.
+To wait for an admin breaks the released manual, by which a site whose clocks agree returns from a cut of under a day.
+
 **Test.** `TestKnownClocksThatAreWrongAlikeAreBelieved` is expected to fail.

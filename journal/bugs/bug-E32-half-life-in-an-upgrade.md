@@ -10,4 +10,7 @@
 
 **Tried** in b9c9189f: such usage was refused until the roster named the old half-life. That is every plain upgrade from those formats, and the test of the stored sites did not end in the 70 s that we gave it. It was removed.
 
+**Why no third act is safe.** After one job, a user's row has its node-seconds and its end, whatever the half-life was. So a site that had 100 s and was edited to 1,000 s has the rows and the file of one that always had 1,000 s, and the history of jobs adds nothing.
+To ask the admin stops both. But the second is the released manual's plain upgrade, which must start unaided.
+
 **Test.** `TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards` is expected to fail.

@@ -12,4 +12,7 @@
 
 **Tried** in c48e0cd8: a whole restore was refused with no process's folder to read. That stops the known test, and with it the documented restore from `authority.pem` alone. On separate machines the folders are there but stale, so it would stop nothing. It was removed.
 
+**Why no third act is safe.** Take two sites with one backup, of which only the first revokes ann afterwards, from another copy of the authority. That writes to the other copy and to the processes' folders, and nowhere else. Once those are lost or away, both restores read the same two files.
+The first must refuse ann. The second must serve her: the released manual says that users' credentials still work, with no further step. To refuse older credentials until an admin confirms the list would lock out every user after every such restore, and was not built.
+
 **Test.** `TestAgentsKeepARevocationThatEveryReplicaHasLost`. `TestKnownARestoreForgetsARevocationThatNoProcessInReachHas` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Wrong guesses.** We first blamed the early naming, and then the choice of kinds. Neither change alone helped, and [the second did harm](bug-T13-1-short-booking-walls-off-the-cluster.md).
 
-**Test:** `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds`.
+**Test:** `TestSparesGiveWayToAnAcceptedBookingThatIsShort`, which covers the spares and not the naming. `TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds` plays the seed in 150 timings, and has come to pass without the fix.

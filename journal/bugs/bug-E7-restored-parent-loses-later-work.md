@@ -13,4 +13,6 @@ It costs each cluster a row of about 100 bytes for each workflow, which never ex
 
 **Still open.** The workflows themselves, their bills and later reservations are lost, and so are the keys of those that ran only at partners. To keep them is [to keep the parent's data twice](../restoring-one-scheduler.md#what-no-cluster-has), and that was not built.
 
+By reading, a key is also free too soon if its job is edited to avoid the cluster on which it ran, while that cluster is away. The parent waits only for the clusters that the repeat names.
+
 **Test.** `TestNoKeyRunsItsWorkflowAgainAfterTheParentsRestore`. `TestKnownARestoredParentForgetsALaterWorkflow` is expected to fail.

@@ -9,3 +9,4 @@
 **What is no fault.** Past 60,000, workflows start over 5 s after their `begin`, at the T that they were promised. Ordinary jobs are promised none. Schedulers that are too slow for the bound are E72.
 
 **Test:** `TestABookingIsRefusedForAnInstantThatHasAllTheStartsThatCanBeMade`.
+`TestKnownTheLastOfAHugeCrowdStartLate` is expected to fail.

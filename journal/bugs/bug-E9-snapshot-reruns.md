@@ -15,4 +15,7 @@ Three in each cluster now keep its progress and the parent's in a file, and tell
 
 **Still open.** No copy is left of the later jobs. If those agents have gone back too or are away, all that is in reach is a site which was switched off at that moment. A loss of under 2 s may be missed.
 
+**Why it does not wait for its witnesses.** A cluster that restarts soundly while the parent and those three agents are away has the same disks, and hears the same, as one that has gone back. To wait would stop the sound one, which must work without the parent or any given node.
+That argument does not cover a loss of under 2 s. To tell a witness before each answer is left to try.
+
 **Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs`, `TestALossWithNoLaterSubmissionIsNoticed` and `TestAgentsNoticeThatAClusterAndTheParentHaveGoneBack`. `TestKnownNobodyNoticesIfTheAgentsForgetToo` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** An array's dependencies lie in two places, its row and its tasks. A change replaced only the one that was named.
 
-**Fix.** A change to an array clears its tasks' own too, in slices. A change to one task is refused while its array waits as a whole, since the array's end or cancel would still take the task along.
+**Fix.** A change to an array clears its tasks' own too, in slices. A change to one task was refused at first, which was bug 5019.
 
 **Test.** `TestNewDependenciesReplaceAllOfAnArrays`.

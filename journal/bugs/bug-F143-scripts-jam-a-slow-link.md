@@ -24,3 +24,6 @@ So on a narrow link they go one at a time, and the session's window paces them. 
 **Cost.** A leader's first large scripts take a few more round trips. Later starts wait while one crosses.
 
 **Tests:** `TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink`, `TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime` and `TestAnArrayRunsThoughEachScriptTakesLongerToCrossThanAStartAllows`.
+
+**Still open.** Scripts of up to 16 KiB go in their orders, at least 256 KiB of them at once. A shared link of 1 Mbit/s needs 2 s for that, and other agents' sessions end.
+`TestKnownSmallScriptsOnAVeryNarrowLinkEndSessions` is expected to fail.

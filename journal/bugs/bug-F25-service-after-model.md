@@ -10,4 +10,4 @@
 
 **Why it is not completed.** 49f69268 excused a failure up to 0.25 s before the last completion, and that was undone: it also excused [a service that crashed](bug-T5-4-crashed-service-excused.md), whose reader then exited with 0 on half its input. Sparing only signals would still have excused a crash with an exit code. The two orders give the same reports, and a false completion is the worse.
 
-**Test.** `TestAServiceThatFailsAsItsModelHangsUpHasTheWorkflowHeld`.
+**Test.** `TestAServiceThatFailsAsItsModelHangsUpHasTheWorkflowHeld`. `TestKnownAServiceThatFailsAsItsModelHangsUpKeepsTheWorkflowFromCompleting` is expected to fail.

@@ -18,3 +18,4 @@ The cheapest are taken off the line together. That user then missed none, in two
 **Not chosen.** Rounding the victims' ends would have merged them, but hides room in one direction and invents it in the other.
 
 **Tests:** `TestTheUrgentPartsOfABatchShareOneListOfVictims` and `TestAnOverlayFollowsItsLineAndKeepsWhatIsReservedInIt`.
+`TestKnownEachUrgentHoldWorksThroughAllVictims` is expected to fail, for what is left of F46–F47.

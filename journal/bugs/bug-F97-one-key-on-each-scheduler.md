@@ -23,4 +23,7 @@ Two batches went on turning each other back (T15-6), so they now pause at random
 
 **Still open.** A bare call of the API reaches one scheduler, and no scheduler asks the others. Two tries can also both pass if each runs while all that the other reached is silent. A majority of schedulers would close that, and was not tried.
 
+**Why a majority was not built.** A cluster that is cut off with a client hears the same from a first try as from a second whose twin went to the other side. The manual has it take the first, since it needs no parent for ordinary jobs, so it takes both.
+That argument does not cover bare calls on a connected site. A scheduler could ask the others on their behalf, at a round trip for each keyed job. That is left to try.
+
 **Test.** `TestAKeyIsRefusedForAnyEditOfItsJob`, `TestOneKeyMakesOneJobOnTheWholeSite`. `TestKnownBareCallsMakeAJobOnEachSchedulerWithOneKey` is expected to fail.

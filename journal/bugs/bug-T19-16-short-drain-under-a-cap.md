@@ -6,6 +6,14 @@
 
 **Cause.** A capped job reserves nothing.
 
-**Fix.** None yet. Letting nobody in for the first 12 minutes would undo E46's fix for that long. The wide job should instead stay in the plan from the short one's end, but the plan cannot reserve for an ordinary job that it may not start.
+**Fix.** An ordinary job whose nodes are absent stays in the plan if its owner's runs leave it room by the end of the absence. Once the nodes are back it lets no more jobs in, and a pass reserves it without starting it until it has its cap.
 
-**Test.** `TestKnownAShortDrainCostsACappedJobItsNodes` is expected to fail.
+**Cost.** Its nodes may idle for what is left of the 12 minutes.
+
+**Not chosen.** Letting nobody in for that long would undo E46's fix.
+
+**A wrong guess** was that only a job which had passed the cap before the drain could be hurt. Random loads showed the same of one that came during it.
+
+**Still open.** A workflow or singleton, since its other clusters would have to keep their nodes too. A new leader that comes after the nodes are back knows of no such loan.
+
+**Tests.** `TestAShortDrainCostsACappedJobNoNodes` and `TestAJobThatArrivesCappedDuringADrainLosesNoNodes`. `TestKnownAShortDrainCostsACappedWorkflowItsNodes` is expected to fail.

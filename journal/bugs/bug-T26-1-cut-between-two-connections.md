@@ -6,8 +6,8 @@
 
 **Cause.** A cut counted only while the tunnel had a connection. The listening end cannot see those that the cut keeps from it.
 
-**Fix.** It also counts once the tunnel has carried two. The price is that such a script's own failure after a cut is held.
+**Fix.** It counts for as long as the tunnel lasts, which is from its first connection. f5ccfa59 wanted two, and so still failed a listener that awaited its second. The price is that such a script's own failure after a cut is held.
 
-**What stays open.** A listener that fails in a cut before its tunnel's second connection, with none open.
+**What stays open.** A listener that fails in a cut before its first connection, since it has no tunnel to watch (`TestKnownAPieceThatFailsAfterACutBeforeItsFirstConnectionFailsItsWorkflow`).
 
 **Test.** `TestAPieceThatFailsAfterACutBetweenTwoConnectionsIsHeld`.

@@ -6,6 +6,8 @@
 
 **Cause.** Since E77's fix a pass keeps a fenced job's nodes, and the plan for estimates did not.
 
-**Fix.** Both do, so the reserved start is right. The likely start comes from a rehearsal that still lends them, so the tester's script still fails, as part of the test is expected to.
+**Fix.** The pass, that plan and the rehearsal behind the likely start all keep them, by one function.
+
+**What failed.** A first fix left the rehearsal out, so only the reserved start was right.
 
 **Test.** `TestAJobBehindAFencedOneIsNotToldThatItStartsNow`.

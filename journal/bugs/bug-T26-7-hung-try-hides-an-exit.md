@@ -6,6 +6,8 @@
 
 **Cause.** Since 2c09d699, which mended T22-2, `passes` reports no failure while any try runs.
 
-**Not fixed,** and no mend was built. A hung try looks like a slow one whose lock fails the others. To give up at the script's exit would fail that sound workflow, which is worse.
+**Fix.** The reason now says that the script had exited, and that the command was still running.
 
-**Test.** `TestKnownAHungTryOfReadyHidesItsScriptsExit`, an expected failure.
+**What stays.** The nodes are still kept until `ready_limit`. A hung try looks like a slow one whose lock fails the others. To give up at the script's exit would fail that sound workflow, and so would killing the try, which leaves its lock. Neither was built.
+
+**Test.** `TestKnownAHungTryOfReadyKeepsItsNodesAfterItsScriptsExit` checks the reason, and is expected to fail for the wait.
