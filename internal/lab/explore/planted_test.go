@@ -96,7 +96,7 @@ var bugs = []bug{
 	{"an unsaved decision keeps its holds", "scheduling/parent/negotiate.go", "pt.report.GetRevision() == 0", "true"},
 	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = int64(priority)", ""},
 	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
-	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
+	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "until := s.agent.lostAt", "until := start.Add(time.Hour)"},
 	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.addRun(r)", "f.addRun(r); row.NodeSeconds = 0"},
 	{"a requeued workflow's attempts are free", "scheduling/parent/end.go", "NodeSeconds: w.used(),", "NodeSeconds: 0 * w.used(),"},
 	{"a start that was given up is a restart", "scheduling/parent/end.go", "if !w.begun() {", "if false {"},
