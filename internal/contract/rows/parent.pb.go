@@ -830,7 +830,10 @@ type ParentDying struct {
 	// Forgetful are the children whose restore could hide a script of it. It is dying while one's ParentFence covers it.
 	Forgetful []int32 `protobuf:"varint,701,rep,packed,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// GoneBy is when its limit and its grace are surely over. It is zero unless it may be at a partner's.
-	GoneBy        int64 `protobuf:"varint,746,opt,name=gone_by,json=goneBy,proto3" json:"gone_by,omitempty"`
+	GoneBy int64 `protobuf:"varint,746,opt,name=gone_by,json=goneBy,proto3" json:"gone_by,omitempty"`
+	// StopsAfter is its jobspec.StopOrder, and ended_pieces has a bit for each piece that is known to have ended.
+	StopsAfter    []uint64 `protobuf:"fixed64,8300,rep,packed,name=stops_after,json=stopsAfter,proto3" json:"stops_after,omitempty"`
+	EndedPieces   uint64   `protobuf:"fixed64,8301,opt,name=ended_pieces,json=endedPieces,proto3" json:"ended_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +948,20 @@ func (x *ParentDying) GetForgetful() []int32 {
 func (x *ParentDying) GetGoneBy() int64 {
 	if x != nil {
 		return x.GoneBy
+	}
+	return 0
+}
+
+func (x *ParentDying) GetStopsAfter() []uint64 {
+	if x != nil {
+		return x.StopsAfter
+	}
+	return nil
+}
+
+func (x *ParentDying) GetEndedPieces() uint64 {
+	if x != nil {
+		return x.EndedPieces
 	}
 	return 0
 }
@@ -1484,7 +1501,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\xe1\x02\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xa7\x03\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1497,7 +1514,10 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
 	"\texit_code\x18) \x01(\x05R\bexitCode\x12\x1d\n" +
 	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetful\x12\x18\n" +
-	"\agone_by\x18\xea\x05 \x01(\x03R\x06goneByB\a\n" +
+	"\agone_by\x18\xea\x05 \x01(\x03R\x06goneBy\x12 \n" +
+	"\vstops_after\x18\xec@ \x03(\x06R\n" +
+	"stopsAfter\x12\"\n" +
+	"\fended_pieces\x18\xed@ \x01(\x06R\vendedPiecesB\a\n" +
 	"\x05_name\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +

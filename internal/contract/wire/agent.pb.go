@@ -2205,7 +2205,9 @@ type KillShare struct {
 	// Outcome applies if the share has started.
 	Outcome Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
 	// AtOnce allows no grace, because the job's next attempt may be running.
-	AtOnce        bool `protobuf:"varint,40,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	AtOnce bool `protobuf:"varint,40,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// Deferred puts off its SIGTERM, and not its SIGKILL, until the order is repeated without this.
+	Deferred      bool `protobuf:"varint,8300,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2259,13 @@ func (x *KillShare) GetOutcome() Outcome {
 func (x *KillShare) GetAtOnce() bool {
 	if x != nil {
 		return x.AtOnce
+	}
+	return false
+}
+
+func (x *KillShare) GetDeferred() bool {
+	if x != nil {
+		return x.Deferred
 	}
 	return false
 }
@@ -3150,6 +3159,8 @@ type ShareState struct {
 	Stopped int64 `protobuf:"varint,90,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// Killed says that the outcome is that of a KillShare.
 	Killed bool `protobuf:"varint,91,opt,name=killed,proto3" json:"killed,omitempty"`
+	// TerminatedAt is set if its SIGTERM was put off for other pieces. It is the largest int64 until that is sent.
+	TerminatedAt int64 `protobuf:"varint,8300,opt,name=terminated_at,json=terminatedAt,proto3" json:"terminated_at,omitempty"`
 	// Rebooted says that its machine has restarted since, so its times only tell how far apart they were.
 	Rebooted bool `protobuf:"varint,92,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	// Stalled is set while its watchdog shows no sign of life, and is the time of the last.
@@ -3390,6 +3401,13 @@ func (x *ShareState) GetKilled() bool {
 		return x.Killed
 	}
 	return false
+}
+
+func (x *ShareState) GetTerminatedAt() int64 {
+	if x != nil {
+		return x.TerminatedAt
+	}
+	return 0
 }
 
 func (x *ShareState) GetRebooted() bool {
@@ -4019,11 +4037,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aRenewal\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x03R\x05fence\x12\x1a\n" +
-	"\bovertime\x18\x03 \x01(\x03R\bovertime\"i\n" +
+	"\bovertime\x18\x03 \x01(\x03R\bovertime\"\x86\x01\n" +
 	"\tKillShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x17\n" +
-	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
+	"\aat_once\x18( \x01(\bR\x06atOnce\x12\x1b\n" +
+	"\bdeferred\x18\xec@ \x01(\bR\bdeferred\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
 	"\tReadClock\"\xd9\x04\n" +
@@ -4090,7 +4109,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xdd\r\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\x83\x0e\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4118,7 +4137,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x18\n" +
 	"\astopped\x18Z \x01(\x03R\astopped\x12\x16\n" +
-	"\x06killed\x18[ \x01(\bR\x06killed\x12\x1a\n" +
+	"\x06killed\x18[ \x01(\bR\x06killed\x12$\n" +
+	"\rterminated_at\x18\xec@ \x01(\x03R\fterminatedAt\x12\x1a\n" +
 	"\brebooted\x18\\ \x01(\bR\brebooted\x12\x18\n" +
 	"\astalled\x18] \x01(\x03R\astalled\x12\x17\n" +
 	"\aheld_up\x18^ \x01(\x03R\x06heldUp\x12\x14\n" +

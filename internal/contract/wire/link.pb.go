@@ -3374,7 +3374,7 @@ type Cues struct {
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Begin lets the scripts of pieces that wait begin.
 	Begin []int32 `protobuf:"varint,3,rep,packed,name=begin,proto3" json:"begin,omitempty"`
-	// Finish stops services, with OUTCOME_COMPLETED.
+	// Finish stops pieces that no other needs any more, with OUTCOME_COMPLETED. One that is being stopped already gets its SIGTERM.
 	Finish []int32 `protobuf:"varint,4,rep,packed,name=finish,proto3" json:"finish,omitempty"`
 	// Cancel stops pieces, with OUTCOME_CANCELLED.
 	Cancel        []int32 `protobuf:"varint,5,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`

@@ -162,6 +162,8 @@ type PilotCall struct {
 	// Lease and kill are the orders that it has had.
 	Lease int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome `protobuf:"varint,9,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
+	// Terminated is set once it has had a kill that was not deferred.
+	Terminated bool `protobuf:"varint,8300,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	// Signals counts those that it has had, and alerted is set once it has had that order.
 	Signals  uint32    `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
 	Alerted  bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
@@ -280,6 +282,13 @@ func (x *PilotCall) GetKill() Outcome {
 		return x.Kill
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *PilotCall) GetTerminated() bool {
+	if x != nil {
+		return x.Terminated
+	}
+	return false
 }
 
 func (x *PilotCall) GetSignals() uint32 {
@@ -486,6 +495,8 @@ type PilotOrders struct {
 	Start *StartShare            `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Lease int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome                `protobuf:"varint,3,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
+	// Deferred is as in a KillShare.
+	Deferred bool `protobuf:"varint,8300,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Dismissed has the pilot stop whatever it runs, and exit.
 	Dismissed bool     `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	Signals   *Signals `protobuf:"bytes,5,opt,name=signals,proto3" json:"signals,omitempty"`
@@ -554,6 +565,13 @@ func (x *PilotOrders) GetKill() Outcome {
 		return x.Kill
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *PilotOrders) GetDeferred() bool {
+	if x != nil {
+		return x.Deferred
+	}
+	return false
 }
 
 func (x *PilotOrders) GetDismissed() bool {
@@ -702,7 +720,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xdc\x04\n" +
+	" \x01(\x05R\x04gpus\"\xfd\x04\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -713,7 +731,10 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05share\x18\x06 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\a \x01(\bR\x05swept\x12\x14\n" +
 	"\x05lease\x18\b \x01(\x03R\x05lease\x12'\n" +
-	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x18\n" +
+	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1f\n" +
+	"\n" +
+	"terminated\x18\xec@ \x01(\bR\n" +
+	"terminated\x12\x18\n" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
 	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
@@ -734,11 +755,12 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\x95\x03\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xb2\x03\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
-	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1c\n" +
+	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1b\n" +
+	"\bdeferred\x18\xec@ \x01(\bR\bdeferred\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
 	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +

@@ -76,8 +76,8 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version2 = "7b91cfbe684422e2"
-	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version2 {
+	const version3 = "8dfcd59b1412d734"
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version3 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}
 }
