@@ -977,7 +977,9 @@ type ChildHold struct {
 	Emptied int32       `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	Payer   *wire.Payer `protobuf:"bytes,740,opt,name=payer,proto3" json:"payer,omitempty"`
 	// EvictsFor is the revision for which the parent has let it evict.
-	EvictsFor     uint32 `protobuf:"varint,741,opt,name=evicts_for,json=evictsFor,proto3" json:"evicts_for,omitempty"`
+	EvictsFor uint32 `protobuf:"varint,741,opt,name=evicts_for,json=evictsFor,proto3" json:"evicts_for,omitempty"`
+	// AfterEpilogs is as in the last Commit.
+	AfterEpilogs  bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,13 @@ func (x *ChildHold) GetEvictsFor() uint32 {
 		return x.EvictsFor
 	}
 	return 0
+}
+
+func (x *ChildHold) GetAfterEpilogs() bool {
+	if x != nil {
+		return x.AfterEpilogs
+	}
+	return false
 }
 
 // ChildReservation is this cluster's part of one.
@@ -1652,7 +1661,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xbf\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xe5\n" +
 	"\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -1681,7 +1690,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +
 	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\x12\x1e\n" +
 	"\n" +
-	"evicts_for\x18\xe5\x05 \x01(\rR\tevictsFor\x1a\x95\x02\n" +
+	"evicts_for\x18\xe5\x05 \x01(\rR\tevictsFor\x12$\n" +
+	"\rafter_epilogs\x18\xa2* \x01(\bR\fafterEpilogs\x1a\x95\x02\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +

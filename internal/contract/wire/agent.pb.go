@@ -139,7 +139,7 @@ func (x Chore_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Chore_Kind.Descriptor instead.
 func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ShareState_Phase int32
@@ -194,7 +194,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -222,6 +222,7 @@ type ToAgent struct {
 	//	*ToAgent_Cue
 	//	*ToAgent_Prolong
 	//	*ToAgent_RenewStageIns
+	//	*ToAgent_RunEpilogs
 	//	*ToAgent_Progress
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -445,6 +446,15 @@ func (x *ToAgent) GetRenewStageIns() *RenewStageIns {
 	return nil
 }
 
+func (x *ToAgent) GetRunEpilogs() *RunEpilogs {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_RunEpilogs); ok {
+			return x.RunEpilogs
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetProgress() *Progress {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_Progress); ok {
@@ -538,6 +548,10 @@ type ToAgent_RenewStageIns struct {
 	RenewStageIns *RenewStageIns `protobuf:"bytes,183,opt,name=renew_stage_ins,json=renewStageIns,proto3,oneof"`
 }
 
+type ToAgent_RunEpilogs struct {
+	RunEpilogs *RunEpilogs `protobuf:"bytes,184,opt,name=run_epilogs,json=runEpilogs,proto3,oneof"`
+}
+
 type ToAgent_Progress struct {
 	Progress *Progress `protobuf:"bytes,530,opt,name=progress,proto3,oneof"`
 }
@@ -581,6 +595,8 @@ func (*ToAgent_Cue) isToAgent_Body() {}
 func (*ToAgent_Prolong) isToAgent_Body() {}
 
 func (*ToAgent_RenewStageIns) isToAgent_Body() {}
+
+func (*ToAgent_RunEpilogs) isToAgent_Body() {}
 
 func (*ToAgent_Progress) isToAgent_Body() {}
 
@@ -859,6 +875,77 @@ func (x *DismissNodes) GetHalt() bool {
 	return false
 }
 
+// RunEpilogs has those of some nodes that wait to run a job's epilog begin it. The agent always answers with the nodes' steps.
+type RunEpilogs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes []int32                `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// ExitCode is the script's, for the nodes that did not see it end.
+	ExitCode int32 `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// StartBy is when the order lapses, since the job may then start again. Zero means never.
+	StartBy       int64 `protobuf:"varint,4,opt,name=start_by,json=startBy,proto3" json:"start_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunEpilogs) Reset() {
+	*x = RunEpilogs{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunEpilogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunEpilogs) ProtoMessage() {}
+
+func (x *RunEpilogs) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunEpilogs.ProtoReflect.Descriptor instead.
+func (*RunEpilogs) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RunEpilogs) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *RunEpilogs) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RunEpilogs) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *RunEpilogs) GetStartBy() int64 {
+	if x != nil {
+		return x.StartBy
+	}
+	return 0
+}
+
 // NodeSteps is some nodes that are at one step.
 type NodeSteps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -878,14 +965,16 @@ type NodeSteps struct {
 	// Stages says that a stage-in may be running on them, or will begin with no further order.
 	Stages bool `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
 	// After is the job whose code has run on them, and whose epilog has yet to end.
-	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// EpilogDue says that they have left that job, and wait for a RunEpilogs.
+	EpilogDue     bool `protobuf:"varint,8,opt,name=epilog_due,json=epilogDue,proto3" json:"epilog_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSteps) Reset() {
 	*x = NodeSteps{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +986,7 @@ func (x *NodeSteps) String() string {
 func (*NodeSteps) ProtoMessage() {}
 
 func (x *NodeSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +999,7 @@ func (x *NodeSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
 func (*NodeSteps) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeSteps) GetAfterAttempt() uint32 {
@@ -983,6 +1072,13 @@ func (x *NodeSteps) GetAfter() uint64 {
 	return 0
 }
 
+func (x *NodeSteps) GetEpilogDue() bool {
+	if x != nil {
+		return x.EpilogDue
+	}
+	return false
+}
+
 // NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
 type NodePrograms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -994,7 +1090,7 @@ type NodePrograms struct {
 
 func (x *NodePrograms) Reset() {
 	*x = NodePrograms{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1102,7 @@ func (x *NodePrograms) String() string {
 func (*NodePrograms) ProtoMessage() {}
 
 func (x *NodePrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1115,7 @@ func (x *NodePrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePrograms.ProtoReflect.Descriptor instead.
 func (*NodePrograms) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodePrograms) GetProlog() []int32 {
@@ -1049,14 +1145,18 @@ type Chore struct {
 	// Fence is a stage-in's first.
 	Fence int64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Boot is that in which an epilog came to be owed.
-	Boot          string `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	Boot string `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	// StartBy is that of an epilog's order.
+	StartBy int64 `protobuf:"varint,8,opt,name=start_by,json=startBy,proto3" json:"start_by,omitempty"`
+	// Begun marks an epilog that an earlier incarnation began. It is only awaited.
+	Begun         bool `protobuf:"varint,9,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1168,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1181,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chore) GetKind() Chore_Kind {
@@ -1133,6 +1233,20 @@ func (x *Chore) GetBoot() string {
 	return ""
 }
 
+func (x *Chore) GetStartBy() int64 {
+	if x != nil {
+		return x.StartBy
+	}
+	return 0
+}
+
+func (x *Chore) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
 // ChoreTime is how long a prolog or an epilog took to succeed.
 type ChoreTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1260,7 @@ type ChoreTime struct {
 
 func (x *ChoreTime) Reset() {
 	*x = ChoreTime{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1272,7 @@ func (x *ChoreTime) String() string {
 func (*ChoreTime) ProtoMessage() {}
 
 func (x *ChoreTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1285,7 @@ func (x *ChoreTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChoreTime.ProtoReflect.Descriptor instead.
 func (*ChoreTime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChoreTime) GetKind() Chore_Kind {
@@ -1224,7 +1338,7 @@ type ArmShare struct {
 
 func (x *ArmShare) Reset() {
 	*x = ArmShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1350,7 @@ func (x *ArmShare) String() string {
 func (*ArmShare) ProtoMessage() {}
 
 func (x *ArmShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1363,7 @@ func (x *ArmShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArmShare.ProtoReflect.Descriptor instead.
 func (*ArmShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArmShare) GetShare() uint64 {
@@ -1325,7 +1439,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1451,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1464,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Window) GetIncarnation() uint64 {
@@ -1420,7 +1534,7 @@ type StartShare struct {
 
 func (x *StartShare) Reset() {
 	*x = StartShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1546,7 @@ func (x *StartShare) String() string {
 func (*StartShare) ProtoMessage() {}
 
 func (x *StartShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1559,7 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartShare) GetForEpilog() *StartShare {
@@ -1579,7 +1693,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1705,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1718,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Setting) GetCluster() string {
@@ -1716,7 +1830,7 @@ type Slices struct {
 
 func (x *Slices) Reset() {
 	*x = Slices{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1842,7 @@ func (x *Slices) String() string {
 func (*Slices) ProtoMessage() {}
 
 func (x *Slices) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1855,7 @@ func (x *Slices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slices.ProtoReflect.Descriptor instead.
 func (*Slices) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slices) GetNumbers() []int32 {
@@ -1802,7 +1916,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1928,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1941,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -1886,7 +2000,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2012,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2025,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -1995,7 +2109,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2121,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2134,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -2048,7 +2162,7 @@ type ProlongShare struct {
 
 func (x *ProlongShare) Reset() {
 	*x = ProlongShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2174,7 @@ func (x *ProlongShare) String() string {
 func (*ProlongShare) ProtoMessage() {}
 
 func (x *ProlongShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2187,7 @@ func (x *ProlongShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProlongShare.ProtoReflect.Descriptor instead.
 func (*ProlongShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProlongShare) GetShare() uint64 {
@@ -2100,7 +2214,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2226,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2239,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -2149,7 +2263,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2275,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2288,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -2214,7 +2328,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2340,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2353,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -2280,7 +2394,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2406,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2419,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -2324,7 +2438,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2450,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2463,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -2381,7 +2495,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2507,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2520,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2520,7 +2634,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2646,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2659,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2578,7 +2692,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2704,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2717,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2624,7 +2738,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2750,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2763,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2678,7 +2792,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2804,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2817,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2758,7 +2872,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2884,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2897,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Receipt) GetShare() uint64 {
@@ -2836,7 +2950,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2962,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2975,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2903,7 +3017,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3029,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3042,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2959,7 +3073,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3085,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3098,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -3032,7 +3146,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3158,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3171,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -3207,7 +3321,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3333,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3346,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -3569,7 +3683,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3695,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3708,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -3629,7 +3743,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3755,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3768,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Progress) GetOwn() uint64 {
@@ -3682,7 +3796,7 @@ type Checked_Turn struct {
 
 func (x *Checked_Turn) Reset() {
 	*x = Checked_Turn{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3808,7 @@ func (x *Checked_Turn) String() string {
 func (*Checked_Turn) ProtoMessage() {}
 
 func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3821,7 @@ func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked_Turn.ProtoReflect.Descriptor instead.
 func (*Checked_Turn) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Checked_Turn) GetPlace() uint64 {
@@ -3749,7 +3863,7 @@ type ShareState_Origin struct {
 
 func (x *ShareState_Origin) Reset() {
 	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[37]
+	mi := &file_tutti_wire_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3875,7 @@ func (x *ShareState_Origin) String() string {
 func (*ShareState_Origin) ProtoMessage() {}
 
 func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[37]
+	mi := &file_tutti_wire_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3888,7 @@ func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState_Origin.ProtoReflect.Descriptor instead.
 func (*ShareState_Origin) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *ShareState_Origin) GetAttempt() uint32 {
@@ -3873,7 +3987,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xd8\b\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x94\t\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -3896,7 +4010,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cue\x125\n" +
 	"\aprolong\x18\x98\x02 \x01(\v2\x18.tutti.wire.ProlongShareH\x00R\aprolong\x12D\n" +
-	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageIns\x123\n" +
+	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageIns\x12:\n" +
+	"\vrun_epilogs\x18\xb8\x01 \x01(\v2\x16.tutti.wire.RunEpilogsH\x00R\n" +
+	"runEpilogs\x123\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressH\x00R\bprogressB\x06\n" +
 	"\x04body\"\xb1\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
@@ -3919,7 +4035,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\fDismissNodes\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\bR\x04halt\"\xce\x02\n" +
+	"\x04halt\x18\x03 \x01(\bR\x04halt\"l\n" +
+	"\n" +
+	"RunEpilogs\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x1b\n" +
+	"\texit_code\x18\x03 \x01(\x05R\bexitCode\x12\x19\n" +
+	"\bstart_by\x18\x04 \x01(\x03R\astartBy\"\xed\x02\n" +
 	"\tNodeSteps\x12$\n" +
 	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x1d\n" +
 	"\tunstarted\x18\xcd\b \x01(\bR\tunstarted\x12\x1c\n" +
@@ -3930,10 +4052,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x120\n" +
 	"\afailure\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\afailure\x12\x16\n" +
 	"\x06stages\x18\x06 \x01(\bR\x06stages\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05afterJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03\">\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"epilog_due\x18\b \x01(\bR\tepilogDueJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
-	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xab\x02\n" +
+	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xdc\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
@@ -3941,7 +4065,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12(\n" +
 	"\x03end\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x03end\x12\x14\n" +
 	"\x05fence\x18\x06 \x01(\x03R\x05fence\x12\x12\n" +
-	"\x04boot\x18\a \x01(\tR\x04boot\"N\n" +
+	"\x04boot\x18\a \x01(\tR\x04boot\x12\x19\n" +
+	"\bstart_by\x18\b \x01(\x03R\astartBy\x12\x14\n" +
+	"\x05begun\x18\t \x01(\bR\x05begun\"N\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_PROLOG\x10\x01\x12\x0e\n" +
@@ -4214,7 +4340,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),             // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
@@ -4224,120 +4350,122 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*RenewStageIns)(nil),     // 5: tutti.wire.RenewStageIns
 	(*ScriptPart)(nil),        // 6: tutti.wire.ScriptPart
 	(*DismissNodes)(nil),      // 7: tutti.wire.DismissNodes
-	(*NodeSteps)(nil),         // 8: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),      // 9: tutti.wire.NodePrograms
-	(*Chore)(nil),             // 10: tutti.wire.Chore
-	(*ChoreTime)(nil),         // 11: tutti.wire.ChoreTime
-	(*ArmShare)(nil),          // 12: tutti.wire.ArmShare
-	(*Window)(nil),            // 13: tutti.wire.Window
-	(*StartShare)(nil),        // 14: tutti.wire.StartShare
-	(*Setting)(nil),           // 15: tutti.wire.Setting
-	(*Slices)(nil),            // 16: tutti.wire.Slices
-	(*Endpoint)(nil),          // 17: tutti.wire.Endpoint
-	(*Roster)(nil),            // 18: tutti.wire.Roster
-	(*ExtendShare)(nil),       // 19: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),      // 20: tutti.wire.ProlongShare
-	(*RenewFences)(nil),       // 21: tutti.wire.RenewFences
-	(*Renewal)(nil),           // 22: tutti.wire.Renewal
-	(*KillShare)(nil),         // 23: tutti.wire.KillShare
-	(*ForgetShares)(nil),      // 24: tutti.wire.ForgetShares
-	(*ReadClock)(nil),         // 25: tutti.wire.ReadClock
-	(*FromAgent)(nil),         // 26: tutti.wire.FromAgent
-	(*Trouble)(nil),           // 27: tutti.wire.Trouble
-	(*TroublesSaved)(nil),     // 28: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),      // 29: tutti.wire.CheckMachine
-	(*Checked)(nil),           // 30: tutti.wire.Checked
-	(*Receipt)(nil),           // 31: tutti.wire.Receipt
-	(*Knock)(nil),             // 32: tutti.wire.Knock
-	(*SignalShare)(nil),       // 33: tutti.wire.SignalShare
-	(*CueShare)(nil),          // 34: tutti.wire.CueShare
-	(*Greeting)(nil),          // 35: tutti.wire.Greeting
-	(*ShareState)(nil),        // 36: tutti.wire.ShareState
-	(*Shed)(nil),              // 37: tutti.wire.Shed
-	(*Progress)(nil),          // 38: tutti.wire.Progress
-	(*Checked_Turn)(nil),      // 39: tutti.wire.Checked.Turn
-	(*ShareState_Origin)(nil), // 40: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 41: tutti.wire.Visit
-	(*Task)(nil),              // 42: tutti.wire.Task
-	(*Meeting)(nil),           // 43: tutti.wire.Meeting
-	(*NodeList)(nil),          // 44: tutti.wire.NodeList
-	(*Place)(nil),             // 45: tutti.wire.Place
-	(Outcome)(0),              // 46: tutti.wire.Outcome
-	(*Signals)(nil),           // 47: tutti.wire.Signals
-	(*End)(nil),               // 48: tutti.wire.End
-	(Wish)(0),                 // 49: tutti.wire.Wish
+	(*RunEpilogs)(nil),        // 8: tutti.wire.RunEpilogs
+	(*NodeSteps)(nil),         // 9: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),      // 10: tutti.wire.NodePrograms
+	(*Chore)(nil),             // 11: tutti.wire.Chore
+	(*ChoreTime)(nil),         // 12: tutti.wire.ChoreTime
+	(*ArmShare)(nil),          // 13: tutti.wire.ArmShare
+	(*Window)(nil),            // 14: tutti.wire.Window
+	(*StartShare)(nil),        // 15: tutti.wire.StartShare
+	(*Setting)(nil),           // 16: tutti.wire.Setting
+	(*Slices)(nil),            // 17: tutti.wire.Slices
+	(*Endpoint)(nil),          // 18: tutti.wire.Endpoint
+	(*Roster)(nil),            // 19: tutti.wire.Roster
+	(*ExtendShare)(nil),       // 20: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),      // 21: tutti.wire.ProlongShare
+	(*RenewFences)(nil),       // 22: tutti.wire.RenewFences
+	(*Renewal)(nil),           // 23: tutti.wire.Renewal
+	(*KillShare)(nil),         // 24: tutti.wire.KillShare
+	(*ForgetShares)(nil),      // 25: tutti.wire.ForgetShares
+	(*ReadClock)(nil),         // 26: tutti.wire.ReadClock
+	(*FromAgent)(nil),         // 27: tutti.wire.FromAgent
+	(*Trouble)(nil),           // 28: tutti.wire.Trouble
+	(*TroublesSaved)(nil),     // 29: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),      // 30: tutti.wire.CheckMachine
+	(*Checked)(nil),           // 31: tutti.wire.Checked
+	(*Receipt)(nil),           // 32: tutti.wire.Receipt
+	(*Knock)(nil),             // 33: tutti.wire.Knock
+	(*SignalShare)(nil),       // 34: tutti.wire.SignalShare
+	(*CueShare)(nil),          // 35: tutti.wire.CueShare
+	(*Greeting)(nil),          // 36: tutti.wire.Greeting
+	(*ShareState)(nil),        // 37: tutti.wire.ShareState
+	(*Shed)(nil),              // 38: tutti.wire.Shed
+	(*Progress)(nil),          // 39: tutti.wire.Progress
+	(*Checked_Turn)(nil),      // 40: tutti.wire.Checked.Turn
+	(*ShareState_Origin)(nil), // 41: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 42: tutti.wire.Visit
+	(*Task)(nil),              // 43: tutti.wire.Task
+	(*Meeting)(nil),           // 44: tutti.wire.Meeting
+	(*NodeList)(nil),          // 45: tutti.wire.NodeList
+	(*Place)(nil),             // 46: tutti.wire.Place
+	(Outcome)(0),              // 47: tutti.wire.Outcome
+	(*Signals)(nil),           // 48: tutti.wire.Signals
+	(*End)(nil),               // 49: tutti.wire.End
+	(Wish)(0),                 // 50: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
-	14, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	19, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	23, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	24, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	25, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	18, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	21, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	29, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	33, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	32, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	31, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
+	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	15, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	20, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	24, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	25, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	26, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	19, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	22, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	30, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	34, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	33, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	32, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
 	4,  // 12: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
 	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	28, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	41, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	34, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	20, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	29, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	42, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	35, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	21, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
-	38, // 20: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
-	14, // 21: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 22: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	36, // 23: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 24: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	14, // 25: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	36, // 26: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 27: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 28: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	14, // 29: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	42, // 30: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	13, // 31: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	15, // 32: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	43, // 33: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	16, // 34: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	17, // 35: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	44, // 36: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	45, // 37: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	22, // 38: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	46, // 39: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	35, // 40: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	36, // 41: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	30, // 42: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	32, // 43: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	31, // 44: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	27, // 45: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	8,  // 46: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	11, // 47: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	9,  // 48: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 49: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	14, // 50: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	39, // 51: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	42, // 52: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	36, // 53: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	17, // 54: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	47, // 55: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	38, // 56: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 57: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	46, // 58: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	17, // 59: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	48, // 60: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	37, // 61: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	49, // 62: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	40, // 63: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	13, // 64: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	8,  // 20: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
+	39, // 21: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
+	15, // 22: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 23: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	37, // 24: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 25: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	15, // 26: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	37, // 27: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 28: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 29: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	15, // 30: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	43, // 31: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	14, // 32: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	16, // 33: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	44, // 34: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	17, // 35: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	18, // 36: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	45, // 37: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	46, // 38: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	23, // 39: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	47, // 40: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	36, // 41: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	37, // 42: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	31, // 43: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	33, // 44: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	32, // 45: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	28, // 46: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	9,  // 47: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	12, // 48: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	10, // 49: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 50: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	15, // 51: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	40, // 52: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	43, // 53: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	37, // 54: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	18, // 55: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	48, // 56: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	39, // 57: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 58: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	47, // 59: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	18, // 60: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	49, // 61: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	38, // 62: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	50, // 63: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	41, // 64: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	14, // 65: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4369,16 +4497,17 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Cue)(nil),
 		(*ToAgent_Prolong)(nil),
 		(*ToAgent_RenewStageIns)(nil),
+		(*ToAgent_RunEpilogs)(nil),
 		(*ToAgent_Progress)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

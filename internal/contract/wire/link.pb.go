@@ -115,6 +115,7 @@ type ToChild struct {
 	//	*ToChild_Prolong
 	//	*ToChild_Reserve
 	//	*ToChild_Retime
+	//	*ToChild_AllowEpilogs
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -409,6 +410,15 @@ func (x *ToChild) GetRetime() *Retime {
 	return nil
 }
 
+func (x *ToChild) GetAllowEpilogs() *EpilogDebt {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_AllowEpilogs); ok {
+			return x.AllowEpilogs
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -525,6 +535,10 @@ type ToChild_Retime struct {
 	Retime *Retime `protobuf:"bytes,480,opt,name=retime,proto3,oneof"`
 }
 
+type ToChild_AllowEpilogs struct {
+	AllowEpilogs *EpilogDebt `protobuf:"bytes,5410,opt,name=allow_epilogs,json=allowEpilogs,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -581,6 +595,8 @@ func (*ToChild_Reserve) isToChild_Body() {}
 
 func (*ToChild_Retime) isToChild_Body() {}
 
+func (*ToChild_AllowEpilogs) isToChild_Body() {}
+
 // ToParent is a message from a child.
 type ToParent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -596,6 +612,7 @@ type ToParent struct {
 	//	*ToParent_Traits
 	//	*ToParent_Estimates
 	//	*ToParent_Lacks
+	//	*ToParent_EpilogDebts
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -728,6 +745,15 @@ func (x *ToParent) GetLacks() *Lacks {
 	return nil
 }
 
+func (x *ToParent) GetEpilogDebts() *EpilogDebts {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_EpilogDebts); ok {
+			return x.EpilogDebts
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -772,6 +798,10 @@ type ToParent_Lacks struct {
 	Lacks *Lacks `protobuf:"bytes,450,opt,name=lacks,proto3,oneof"`
 }
 
+type ToParent_EpilogDebts struct {
+	EpilogDebts *EpilogDebts `protobuf:"bytes,5410,opt,name=epilog_debts,json=epilogDebts,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -792,6 +822,135 @@ func (*ToParent_Estimates) isToParent_Body() {}
 
 func (*ToParent_Lacks) isToParent_Body() {}
 
+func (*ToParent_EpilogDebts) isToParent_Body() {}
+
+// EpilogDebts says which workflows the cluster's nodes owe epilogs. It comes before any Report or Inventory of the same news.
+// No epilog of a workflow begins until the parent has sent its debt back, which it does once nothing of the workflow runs anywhere.
+// That leave lasts until the debt is paid or the session ends. Meanwhile no cluster names nodes for the workflow.
+type EpilogDebts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owed  []*EpilogDebt          `protobuf:"bytes,1,rep,name=owed,proto3" json:"owed,omitempty"`
+	// Paid has the workflows of which no epilog is running or awaited any longer.
+	Paid []uint64 `protobuf:"varint,2,rep,packed,name=paid,proto3" json:"paid,omitempty"`
+	// Complete says that all are paid but those in owed.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpilogDebts) Reset() {
+	*x = EpilogDebts{}
+	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpilogDebts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpilogDebts) ProtoMessage() {}
+
+func (x *EpilogDebts) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpilogDebts.ProtoReflect.Descriptor instead.
+func (*EpilogDebts) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EpilogDebts) GetOwed() []*EpilogDebt {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *EpilogDebts) GetPaid() []uint64 {
+	if x != nil {
+		return x.Paid
+	}
+	return nil
+}
+
+func (x *EpilogDebts) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type EpilogDebt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Serial tells it from the job's earlier debts.
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// ExitCode, from the parent, is that of a hetjob's script.
+	ExitCode      int32 `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpilogDebt) Reset() {
+	*x = EpilogDebt{}
+	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpilogDebt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpilogDebt) ProtoMessage() {}
+
+func (x *EpilogDebt) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpilogDebt.ProtoReflect.Descriptor instead.
+func (*EpilogDebt) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EpilogDebt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *EpilogDebt) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *EpilogDebt) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
 // Traits says how a child differs from Tutti's own, which sends none. It may follow the
 // Inventory at any time, and stands until the next Traits. Nothing else needs saying: a
 // child that cannot stop other jobs from starting ignores Ask.firm, one that cannot move
@@ -809,7 +968,7 @@ type Traits struct {
 
 func (x *Traits) Reset() {
 	*x = Traits{}
-	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +980,7 @@ func (x *Traits) String() string {
 func (*Traits) ProtoMessage() {}
 
 func (x *Traits) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +993,7 @@ func (x *Traits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traits.ProtoReflect.Descriptor instead.
 func (*Traits) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Traits) GetOverhead() int64 {
@@ -919,7 +1078,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1090,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1103,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -1150,7 +1309,7 @@ type SharedOrder struct {
 
 func (x *SharedOrder) Reset() {
 	*x = SharedOrder{}
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1321,7 @@ func (x *SharedOrder) String() string {
 func (*SharedOrder) ProtoMessage() {}
 
 func (x *SharedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1334,7 @@ func (x *SharedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedOrder.ProtoReflect.Descriptor instead.
 func (*SharedOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SharedOrder) GetMostPriority() int64 {
@@ -1211,7 +1370,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1382,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1395,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Watch) GetPart() *Part {
@@ -1255,7 +1414,7 @@ type Watched struct {
 
 func (x *Watched) Reset() {
 	*x = Watched{}
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1426,7 @@ func (x *Watched) String() string {
 func (*Watched) ProtoMessage() {}
 
 func (x *Watched) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1439,7 @@ func (x *Watched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watched.ProtoReflect.Descriptor instead.
 func (*Watched) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 // Survey says when some waiting parts could start. A child sends a part's openings some time
@@ -1300,7 +1459,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1471,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1484,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Survey) GetParts() []*Openings {
@@ -1381,7 +1540,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1552,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1565,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Openings) GetJob() uint64 {
@@ -1481,7 +1640,7 @@ type Aims struct {
 
 func (x *Aims) Reset() {
 	*x = Aims{}
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1652,7 @@ func (x *Aims) String() string {
 func (*Aims) ProtoMessage() {}
 
 func (x *Aims) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1665,7 @@ func (x *Aims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aims.ProtoReflect.Descriptor instead.
 func (*Aims) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Aims) GetParts() []*Aim {
@@ -1562,7 +1721,7 @@ type Aim struct {
 
 func (x *Aim) Reset() {
 	*x = Aim{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1733,7 @@ func (x *Aim) String() string {
 func (*Aim) ProtoMessage() {}
 
 func (x *Aim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1746,7 @@ func (x *Aim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aim.ProtoReflect.Descriptor instead.
 func (*Aim) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Aim) GetJob() uint64 {
@@ -1658,7 +1817,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1829,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1842,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Withdraw) GetJob() uint64 {
@@ -1714,7 +1873,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1885,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1898,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rank) GetJob() uint64 {
@@ -1795,7 +1954,7 @@ type JobNews struct {
 
 func (x *JobNews) Reset() {
 	*x = JobNews{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1966,7 @@ func (x *JobNews) String() string {
 func (*JobNews) ProtoMessage() {}
 
 func (x *JobNews) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1979,7 @@ func (x *JobNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews.ProtoReflect.Descriptor instead.
 func (*JobNews) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JobNews) GetAwaits() []uint64 {
@@ -1943,7 +2102,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2114,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2127,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -2074,7 +2233,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2245,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2258,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -2240,7 +2399,7 @@ type Hope struct {
 
 func (x *Hope) Reset() {
 	*x = Hope{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2411,7 @@ func (x *Hope) String() string {
 func (*Hope) ProtoMessage() {}
 
 func (x *Hope) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2424,7 @@ func (x *Hope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hope.ProtoReflect.Descriptor instead.
 func (*Hope) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hope) GetStart() int64 {
@@ -2293,7 +2452,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2464,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2477,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Growth) GetFrom() int64 {
@@ -2347,7 +2506,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2518,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2531,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -2401,7 +2560,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2572,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2585,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -2458,7 +2617,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2629,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2642,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -2527,7 +2686,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2698,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2711,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -2606,7 +2765,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2777,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2790,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -2698,7 +2857,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2869,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2882,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -2768,14 +2927,16 @@ type Commit struct {
 	// Hope, if it is set, has the child keep room for a move to that start, at the part's rank. It counts in a repeat too.
 	Hope *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	// Evict, in a repeat, says that the decision and every cluster's commit of this revision are saved. Each session repeats it.
-	Evict         bool `protobuf:"varint,420,opt,name=evict,proto3" json:"evict,omitempty"`
+	Evict bool `protobuf:"varint,420,opt,name=evict,proto3" json:"evict,omitempty"`
+	// AfterEpilogs says that an earlier attempt's may be running somewhere. The hold names no nodes until a repeat lacks it.
+	AfterEpilogs  bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2948,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2961,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -2852,6 +3013,13 @@ func (x *Commit) GetEvict() bool {
 	return false
 }
 
+func (x *Commit) GetAfterEpilogs() bool {
+	if x != nil {
+		return x.AfterEpilogs
+	}
+	return false
+}
+
 // Fallback has a child keep new work out of the room that a hold had at start, before it
 // was moved, even once the attempt is over. It lasts until a Settle or the next Commit, or
 // at most until the given time. A child may give it up whenever it needs the nodes.
@@ -2865,7 +3033,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3045,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3058,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fallback) GetStart() int64 {
@@ -2921,7 +3089,7 @@ type Retime struct {
 
 func (x *Retime) Reset() {
 	*x = Retime{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3101,7 @@ func (x *Retime) String() string {
 func (*Retime) ProtoMessage() {}
 
 func (x *Retime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3114,7 @@ func (x *Retime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retime.ProtoReflect.Descriptor instead.
 func (*Retime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Retime) GetJob() uint64 {
@@ -2987,7 +3155,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3167,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3180,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -3034,7 +3202,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3214,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3227,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -3097,7 +3265,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3277,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3290,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -3162,7 +3330,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3342,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3355,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -3240,7 +3408,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3420,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3433,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -3310,7 +3478,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3490,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3503,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -3384,7 +3552,7 @@ type Cues struct {
 
 func (x *Cues) Reset() {
 	*x = Cues{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3564,7 @@ func (x *Cues) String() string {
 func (*Cues) ProtoMessage() {}
 
 func (x *Cues) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3577,7 @@ func (x *Cues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cues.ProtoReflect.Descriptor instead.
 func (*Cues) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Cues) GetJob() uint64 {
@@ -3472,7 +3640,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3652,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3665,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -3560,7 +3728,7 @@ type Payer struct {
 
 func (x *Payer) Reset() {
 	*x = Payer{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3740,7 @@ func (x *Payer) String() string {
 func (*Payer) ProtoMessage() {}
 
 func (x *Payer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3753,7 @@ func (x *Payer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payer.ProtoReflect.Descriptor instead.
 func (*Payer) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Payer) GetAccount() string {
@@ -3617,7 +3785,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3797,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3810,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3690,7 +3858,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3870,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3883,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3765,7 +3933,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3945,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3958,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3830,7 +3998,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4010,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4023,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3896,7 +4064,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4076,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4089,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -3961,6 +4129,8 @@ type Report struct {
 	StageIns []*RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Lingers says that the attempt has ended, and that a stage-in or an epilog of its job may still be running.
 	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
+	// AfterEpilogs is as in the last Commit.
+	AfterEpilogs bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
 	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
 	Progress string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Room answers the last Prolong.
@@ -3975,7 +4145,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4157,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4170,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -4094,6 +4264,13 @@ func (x *Report) GetLingers() bool {
 	return false
 }
 
+func (x *Report) GetAfterEpilogs() bool {
+	if x != nil {
+		return x.AfterEpilogs
+	}
+	return false
+}
+
 func (x *Report) GetProgress() string {
 	if x != nil {
 		return x.Progress
@@ -4135,7 +4312,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4324,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4337,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -4196,7 +4373,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4385,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4398,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Prolong) GetJob() uint64 {
@@ -4260,7 +4437,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4449,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4462,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Room) GetLimit() int64 {
@@ -4328,7 +4505,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4517,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4530,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Reserve) GetNumber() uint64 {
@@ -4393,7 +4570,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4582,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4595,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reserved) GetName() string {
@@ -4505,7 +4682,7 @@ type Lacks struct {
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4694,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4707,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Lacks) GetNumber() uint64 {
@@ -4570,7 +4747,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4759,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4772,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{48}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Remnant) GetJob() uint64 {
@@ -4645,7 +4822,7 @@ type StartedKey struct {
 
 func (x *StartedKey) Reset() {
 	*x = StartedKey{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4834,7 @@ func (x *StartedKey) String() string {
 func (*StartedKey) ProtoMessage() {}
 
 func (x *StartedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4847,7 @@ func (x *StartedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedKey.ProtoReflect.Descriptor instead.
 func (*StartedKey) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StartedKey) GetJob() uint64 {
@@ -4705,7 +4882,7 @@ type StartedKeys struct {
 
 func (x *StartedKeys) Reset() {
 	*x = StartedKeys{}
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4894,7 @@ func (x *StartedKeys) String() string {
 func (*StartedKeys) ProtoMessage() {}
 
 func (x *StartedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4907,7 @@ func (x *StartedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedKeys.ProtoReflect.Descriptor instead.
 func (*StartedKeys) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StartedKeys) GetAfter() uint64 {
@@ -4763,7 +4940,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4952,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4965,7 @@ func (x *JobNews_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_End.ProtoReflect.Descriptor instead.
 func (*JobNews_End) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *JobNews_End) GetJob() uint64 {
@@ -4837,7 +5014,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +5026,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5039,7 @@ func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_Probe.ProtoReflect.Descriptor instead.
 func (*JobNews_Probe) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 1}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *JobNews_Probe) GetFrom() int32 {
@@ -4931,7 +5108,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[53]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5120,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[53]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5133,7 @@ func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_Naming.ProtoReflect.Descriptor instead.
 func (*JobNews_Naming) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 2}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *JobNews_Naming) GetFrom() int32 {
@@ -5021,7 +5198,7 @@ type JobNews_Cancel struct {
 
 func (x *JobNews_Cancel) Reset() {
 	*x = JobNews_Cancel{}
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5210,7 @@ func (x *JobNews_Cancel) String() string {
 func (*JobNews_Cancel) ProtoMessage() {}
 
 func (x *JobNews_Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5223,7 @@ func (x *JobNews_Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_Cancel.ProtoReflect.Descriptor instead.
 func (*JobNews_Cancel) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 3}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15, 3}
 }
 
 func (x *JobNews_Cancel) GetFrom() int32 {
@@ -5089,7 +5266,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[55]
+	mi := &file_tutti_wire_link_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5101,7 +5278,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[55]
+	mi := &file_tutti_wire_link_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5114,7 +5291,7 @@ func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
 func (*Lacks_Lack) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *Lacks_Lack) GetName() string {
@@ -5150,7 +5327,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe3\n" +
 	"\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
@@ -5181,8 +5358,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cues\x120\n" +
 	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolong\x120\n" +
 	"\areserve\x18\xc2\x03 \x01(\v2\x13.tutti.wire.ReserveH\x00R\areserve\x12-\n" +
-	"\x06retime\x18\xe0\x03 \x01(\v2\x12.tutti.wire.RetimeH\x00R\x06retimeB\x06\n" +
-	"\x04body\"\xe6\x03\n" +
+	"\x06retime\x18\xe0\x03 \x01(\v2\x12.tutti.wire.RetimeH\x00R\x06retime\x12>\n" +
+	"\rallow_epilogs\x18\xa2* \x01(\v2\x16.tutti.wire.EpilogDebtH\x00R\fallowEpilogsB\x06\n" +
+	"\x04body\"\xa5\x04\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
@@ -5193,8 +5371,18 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06survey\x18\a \x01(\v2\x12.tutti.wire.SurveyH\x00R\x06survey\x12,\n" +
 	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
 	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimates\x12*\n" +
-	"\x05lacks\x18\xc2\x03 \x01(\v2\x11.tutti.wire.LacksH\x00R\x05lacksB\x06\n" +
-	"\x04body\"f\n" +
+	"\x05lacks\x18\xc2\x03 \x01(\v2\x11.tutti.wire.LacksH\x00R\x05lacks\x12=\n" +
+	"\fepilog_debts\x18\xa2* \x01(\v2\x17.tutti.wire.EpilogDebtsH\x00R\vepilogDebtsB\x06\n" +
+	"\x04body\"i\n" +
+	"\vEpilogDebts\x12*\n" +
+	"\x04owed\x18\x01 \x03(\v2\x16.tutti.wire.EpilogDebtR\x04owed\x12\x12\n" +
+	"\x04paid\x18\x02 \x03(\x04R\x04paid\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"S\n" +
+	"\n" +
+	"EpilogDebt\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
+	"\texit_code\x18\x03 \x01(\x05R\bexitCode\"f\n" +
 	"\x06Traits\x12\x1a\n" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
@@ -5384,7 +5572,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x0e\n" +
-	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xe7\x01\n" +
+	"\x02ok\x18\x04 \x01(\bR\x02ok\"\x8d\x02\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
@@ -5392,7 +5580,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12&\n" +
 	"\x05tasks\x18P \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12$\n" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x15\n" +
-	"\x05evict\x18\xa4\x03 \x01(\bR\x05evict\"6\n" +
+	"\x05evict\x18\xa4\x03 \x01(\bR\x05evict\x12$\n" +
+	"\rafter_epilogs\x18\xa2* \x01(\bR\fafterEpilogs\"6\n" +
 	"\bFallback\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"f\n" +
@@ -5466,7 +5655,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x0erestored_alone\x18\xbc\x05 \x01(\bR\rrestoredAlone\x12\x17\n" +
 	"\x06fenced\x18\xbd\x05 \x01(\bR\x06fenced\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x95\x04\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xbb\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -5480,7 +5669,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
 	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x123\n" +
 	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12\x19\n" +
-	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1b\n" +
+	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12$\n" +
+	"\rafter_epilogs\x18\xa2* \x01(\bR\fafterEpilogs\x12\x1b\n" +
 	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +
@@ -5561,169 +5751,174 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),                  // 0: tutti.wire.Phase
 	(*ToChild)(nil),             // 1: tutti.wire.ToChild
 	(*ToParent)(nil),            // 2: tutti.wire.ToParent
-	(*Traits)(nil),              // 3: tutti.wire.Traits
-	(*Part)(nil),                // 4: tutti.wire.Part
-	(*SharedOrder)(nil),         // 5: tutti.wire.SharedOrder
-	(*Watch)(nil),               // 6: tutti.wire.Watch
-	(*Watched)(nil),             // 7: tutti.wire.Watched
-	(*Survey)(nil),              // 8: tutti.wire.Survey
-	(*Openings)(nil),            // 9: tutti.wire.Openings
-	(*Aims)(nil),                // 10: tutti.wire.Aims
-	(*Aim)(nil),                 // 11: tutti.wire.Aim
-	(*Withdraw)(nil),            // 12: tutti.wire.Withdraw
-	(*Rank)(nil),                // 13: tutti.wire.Rank
-	(*JobNews)(nil),             // 14: tutti.wire.JobNews
-	(*Ask)(nil),                 // 15: tutti.wire.Ask
-	(*Quote)(nil),               // 16: tutti.wire.Quote
-	(*Hope)(nil),                // 17: tutti.wire.Hope
-	(*Growth)(nil),              // 18: tutti.wire.Growth
-	(*AskEstimates)(nil),        // 19: tutti.wire.AskEstimates
-	(*Estimates)(nil),           // 20: tutti.wire.Estimates
-	(*Decline)(nil),             // 21: tutti.wire.Decline
-	(*Nudge)(nil),               // 22: tutti.wire.Nudge
-	(*Hold)(nil),                // 23: tutti.wire.Hold
-	(*Held)(nil),                // 24: tutti.wire.Held
-	(*Commit)(nil),              // 25: tutti.wire.Commit
-	(*Fallback)(nil),            // 26: tutti.wire.Fallback
-	(*Retime)(nil),              // 27: tutti.wire.Retime
-	(*Settle)(nil),              // 28: tutti.wire.Settle
-	(*Abort)(nil),               // 29: tutti.wire.Abort
-	(*Doubt)(nil),               // 30: tutti.wire.Doubt
-	(*Go)(nil),                  // 31: tutti.wire.Go
-	(*Extend)(nil),              // 32: tutti.wire.Extend
-	(*SignalPart)(nil),          // 33: tutti.wire.SignalPart
-	(*Cues)(nil),                // 34: tutti.wire.Cues
-	(*Release)(nil),             // 35: tutti.wire.Release
-	(*Payer)(nil),               // 36: tutti.wire.Payer
-	(*Forget)(nil),              // 37: tutti.wire.Forget
-	(*Standby)(nil),             // 38: tutti.wire.Standby
-	(*Partners)(nil),            // 39: tutti.wire.Partners
-	(*Inventory)(nil),           // 40: tutti.wire.Inventory
-	(*Recount)(nil),             // 41: tutti.wire.Recount
-	(*Report)(nil),              // 42: tutti.wire.Report
-	(*Places)(nil),              // 43: tutti.wire.Places
-	(*Prolong)(nil),             // 44: tutti.wire.Prolong
-	(*Room)(nil),                // 45: tutti.wire.Room
-	(*Reserve)(nil),             // 46: tutti.wire.Reserve
-	(*Reserved)(nil),            // 47: tutti.wire.Reserved
-	(*Lacks)(nil),               // 48: tutti.wire.Lacks
-	(*Remnant)(nil),             // 49: tutti.wire.Remnant
-	(*StartedKey)(nil),          // 50: tutti.wire.StartedKey
-	(*StartedKeys)(nil),         // 51: tutti.wire.StartedKeys
-	(*JobNews_End)(nil),         // 52: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),       // 53: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil),      // 54: tutti.wire.JobNews.Naming
-	(*JobNews_Cancel)(nil),      // 55: tutti.wire.JobNews.Cancel
-	(*Lacks_Lack)(nil),          // 56: tutti.wire.Lacks.Lack
-	nil,                         // 57: tutti.wire.Lacks.ClassesEntry
-	(*Visit)(nil),               // 58: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),       // 59: tutti.v1.Piece
-	(*Task)(nil),                // 60: tutti.wire.Task
-	(*Meeting)(nil),             // 61: tutti.wire.Meeting
-	(*Signals)(nil),             // 62: tutti.wire.Signals
-	(Outcome)(0),                // 63: tutti.wire.Outcome
-	(*RunStatus)(nil),           // 64: tutti.wire.RunStatus
-	(*Place)(nil),               // 65: tutti.wire.Place
-	(*tuttiv1.Reservation)(nil), // 66: tutti.v1.Reservation
-	(tuttiv1.State)(0),          // 67: tutti.v1.State
-	(*tuttiv1.Dependency)(nil),  // 68: tutti.v1.Dependency
+	(*EpilogDebts)(nil),         // 3: tutti.wire.EpilogDebts
+	(*EpilogDebt)(nil),          // 4: tutti.wire.EpilogDebt
+	(*Traits)(nil),              // 5: tutti.wire.Traits
+	(*Part)(nil),                // 6: tutti.wire.Part
+	(*SharedOrder)(nil),         // 7: tutti.wire.SharedOrder
+	(*Watch)(nil),               // 8: tutti.wire.Watch
+	(*Watched)(nil),             // 9: tutti.wire.Watched
+	(*Survey)(nil),              // 10: tutti.wire.Survey
+	(*Openings)(nil),            // 11: tutti.wire.Openings
+	(*Aims)(nil),                // 12: tutti.wire.Aims
+	(*Aim)(nil),                 // 13: tutti.wire.Aim
+	(*Withdraw)(nil),            // 14: tutti.wire.Withdraw
+	(*Rank)(nil),                // 15: tutti.wire.Rank
+	(*JobNews)(nil),             // 16: tutti.wire.JobNews
+	(*Ask)(nil),                 // 17: tutti.wire.Ask
+	(*Quote)(nil),               // 18: tutti.wire.Quote
+	(*Hope)(nil),                // 19: tutti.wire.Hope
+	(*Growth)(nil),              // 20: tutti.wire.Growth
+	(*AskEstimates)(nil),        // 21: tutti.wire.AskEstimates
+	(*Estimates)(nil),           // 22: tutti.wire.Estimates
+	(*Decline)(nil),             // 23: tutti.wire.Decline
+	(*Nudge)(nil),               // 24: tutti.wire.Nudge
+	(*Hold)(nil),                // 25: tutti.wire.Hold
+	(*Held)(nil),                // 26: tutti.wire.Held
+	(*Commit)(nil),              // 27: tutti.wire.Commit
+	(*Fallback)(nil),            // 28: tutti.wire.Fallback
+	(*Retime)(nil),              // 29: tutti.wire.Retime
+	(*Settle)(nil),              // 30: tutti.wire.Settle
+	(*Abort)(nil),               // 31: tutti.wire.Abort
+	(*Doubt)(nil),               // 32: tutti.wire.Doubt
+	(*Go)(nil),                  // 33: tutti.wire.Go
+	(*Extend)(nil),              // 34: tutti.wire.Extend
+	(*SignalPart)(nil),          // 35: tutti.wire.SignalPart
+	(*Cues)(nil),                // 36: tutti.wire.Cues
+	(*Release)(nil),             // 37: tutti.wire.Release
+	(*Payer)(nil),               // 38: tutti.wire.Payer
+	(*Forget)(nil),              // 39: tutti.wire.Forget
+	(*Standby)(nil),             // 40: tutti.wire.Standby
+	(*Partners)(nil),            // 41: tutti.wire.Partners
+	(*Inventory)(nil),           // 42: tutti.wire.Inventory
+	(*Recount)(nil),             // 43: tutti.wire.Recount
+	(*Report)(nil),              // 44: tutti.wire.Report
+	(*Places)(nil),              // 45: tutti.wire.Places
+	(*Prolong)(nil),             // 46: tutti.wire.Prolong
+	(*Room)(nil),                // 47: tutti.wire.Room
+	(*Reserve)(nil),             // 48: tutti.wire.Reserve
+	(*Reserved)(nil),            // 49: tutti.wire.Reserved
+	(*Lacks)(nil),               // 50: tutti.wire.Lacks
+	(*Remnant)(nil),             // 51: tutti.wire.Remnant
+	(*StartedKey)(nil),          // 52: tutti.wire.StartedKey
+	(*StartedKeys)(nil),         // 53: tutti.wire.StartedKeys
+	(*JobNews_End)(nil),         // 54: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),       // 55: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil),      // 56: tutti.wire.JobNews.Naming
+	(*JobNews_Cancel)(nil),      // 57: tutti.wire.JobNews.Cancel
+	(*Lacks_Lack)(nil),          // 58: tutti.wire.Lacks.Lack
+	nil,                         // 59: tutti.wire.Lacks.ClassesEntry
+	(*Visit)(nil),               // 60: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),       // 61: tutti.v1.Piece
+	(*Task)(nil),                // 62: tutti.wire.Task
+	(*Meeting)(nil),             // 63: tutti.wire.Meeting
+	(*Signals)(nil),             // 64: tutti.wire.Signals
+	(Outcome)(0),                // 65: tutti.wire.Outcome
+	(*RunStatus)(nil),           // 66: tutti.wire.RunStatus
+	(*Place)(nil),               // 67: tutti.wire.Place
+	(*tuttiv1.Reservation)(nil), // 68: tutti.v1.Reservation
+	(tuttiv1.State)(0),          // 69: tutti.v1.State
+	(*tuttiv1.Dependency)(nil),  // 70: tutti.v1.Dependency
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
-	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	15, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	21, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	23, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	25, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	29, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	31, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	32, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	35, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	37, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
-	12, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	30, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
-	13, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	28, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
-	14, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
-	10, // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
-	7,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	19, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	33, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	38, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	39, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	41, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	43, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	58, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	34, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	44, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	46, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
-	27, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
-	40, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	16, // 29: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	22, // 30: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	24, // 31: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	42, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	14, // 33: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	8,  // 34: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	20, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	48, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	59, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	5,  // 39: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
-	4,  // 40: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	9,  // 41: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	11, // 42: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	52, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	53, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	54, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	55, // 46: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
-	49, // 47: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	51, // 48: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
-	4,  // 49: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	18, // 50: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	17, // 51: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	16, // 52: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 53: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	60, // 54: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	26, // 55: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	60, // 56: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	17, // 57: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	61, // 58: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	50, // 59: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
-	62, // 60: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	62, // 61: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	63, // 62: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	26, // 63: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	36, // 64: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	42, // 65: tutti.wire.Forget.end:type_name -> tutti.wire.Report
-	42, // 66: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 67: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	64, // 68: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	64, // 69: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	45, // 70: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	36, // 71: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	65, // 72: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	45, // 73: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	47, // 74: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	59, // 75: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	66, // 76: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
-	56, // 77: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	57, // 78: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	4,  // 79: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	60, // 80: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	50, // 81: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	67, // 82: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	52, // 83: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	68, // 84: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	8,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
+	17, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	23, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	25, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	27, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	31, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	33, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	34, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	37, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	39, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	14, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
+	32, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	15, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
+	30, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	16, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
+	12, // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
+	9,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
+	21, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	35, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	40, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	41, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	43, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	45, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	60, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	36, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
+	46, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	48, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	29, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
+	4,  // 28: tutti.wire.ToChild.allow_epilogs:type_name -> tutti.wire.EpilogDebt
+	42, // 29: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	18, // 30: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	24, // 31: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	26, // 32: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	44, // 33: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	16, // 34: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	10, // 35: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	5,  // 36: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	22, // 37: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	50, // 38: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	3,  // 39: tutti.wire.ToParent.epilog_debts:type_name -> tutti.wire.EpilogDebts
+	4,  // 40: tutti.wire.EpilogDebts.owed:type_name -> tutti.wire.EpilogDebt
+	61, // 41: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	7,  // 42: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
+	6,  // 43: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	11, // 44: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	13, // 45: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	54, // 46: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	55, // 47: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	56, // 48: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	57, // 49: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
+	51, // 50: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	53, // 51: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
+	6,  // 52: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	20, // 53: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	19, // 54: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	18, // 55: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	6,  // 56: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	62, // 57: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	28, // 58: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	62, // 59: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	19, // 60: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	63, // 61: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	52, // 62: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
+	64, // 63: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	64, // 64: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	65, // 65: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	28, // 66: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	38, // 67: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	44, // 68: tutti.wire.Forget.end:type_name -> tutti.wire.Report
+	44, // 69: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 70: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	66, // 71: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	66, // 72: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	47, // 73: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	38, // 74: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	67, // 75: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	47, // 76: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	49, // 77: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	61, // 78: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	68, // 79: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	58, // 80: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	59, // 81: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	6,  // 82: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	62, // 83: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	52, // 84: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	69, // 85: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	54, // 86: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	70, // 87: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5763,6 +5958,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Prolong)(nil),
 		(*ToChild_Reserve)(nil),
 		(*ToChild_Retime)(nil),
+		(*ToChild_AllowEpilogs)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -5775,16 +5971,17 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Traits)(nil),
 		(*ToParent_Estimates)(nil),
 		(*ToParent_Lacks)(nil),
+		(*ToParent_EpilogDebts)(nil),
 	}
-	file_tutti_wire_link_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tutti_wire_link_proto_msgTypes[54].OneofWrappers = []any{}
+	file_tutti_wire_link_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tutti_wire_link_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
+		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays allow_epilogs:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
 		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
@@ -23,7 +23,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
 	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back clear_by:time`,
-	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict`,
+	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict after_epilogs:stays`,
 	"tutti.wire.Fallback":     `start:time until:time`,
 	"tutti.wire.Hope":         `start:time until:time`,
 	"tutti.wire.Retime":       `job:job attempt revision start:time`,
@@ -50,7 +50,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
-	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays`,
+	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays epilog_debts:stays`,
 	"tutti.wire.Inventory": `reports fenced answers:stays restored_alone:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
@@ -61,7 +61,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant barred_until:time`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers progress emptied payer:stays`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers after_epilogs:stays progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job
