@@ -124,6 +124,11 @@ type ChildState struct {
 	EmptiedInVain int64 `protobuf:"varint,421,opt,name=emptied_in_vain,json=emptiedInVain,proto3" json:"emptied_in_vain,omitempty"`
 	// RestoredAlone says that the latest restore left the parent as it was.
 	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	// Epoch is the job number from which the latest restore went on, and closed is set until all that earlier ones started has stopped.
+	Epoch  uint64 `protobuf:"varint,1450,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Closed bool   `protobuf:"varint,1451,opt,name=closed,proto3" json:"closed,omitempty"`
+	// OldPieces has those that the parent has yet to acknowledge.
+	OldPieces []*wire.OldPiece `protobuf:"bytes,1452,rep,name=old_pieces,json=oldPieces,proto3" json:"old_pieces,omitempty"`
 	// StageInsSaved says that the fleet has a row for every stage-in that may be running. Formats 1 to 6 had none.
 	StageInsSaved bool `protobuf:"varint,1200,opt,name=stage_ins_saved,json=stageInsSaved,proto3" json:"stage_ins_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -263,6 +268,27 @@ func (x *ChildState) GetRestoredAlone() bool {
 		return x.RestoredAlone
 	}
 	return false
+}
+
+func (x *ChildState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ChildState) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *ChildState) GetOldPieces() []*wire.OldPiece {
+	if x != nil {
+		return x.OldPieces
+	}
+	return nil
 }
 
 func (x *ChildState) GetStageInsSaved() bool {
@@ -1570,7 +1596,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xc4\x04\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xaa\x05\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1588,7 +1614,11 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\tlingering\x18\xb1\a \x03(\x05R\tlingering\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x03R\aemptied\x12'\n" +
 	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVain\x12&\n" +
-	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x12'\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x12\x15\n" +
+	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x17\n" +
+	"\x06closed\x18\xab\v \x01(\bR\x06closed\x124\n" +
+	"\n" +
+	"old_pieces\x18\xac\v \x03(\v2\x14.tutti.wire.OldPieceR\toldPieces\x12'\n" +
 	"\x0fstage_ins_saved\x18\xb0\t \x01(\bR\rstageInsSavedB\v\n" +
 	"\t_unranked\"n\n" +
 	"\n" +
@@ -1749,55 +1779,57 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildJob_Requeue)(nil),      // 12: tutti.rows.ChildJob.Requeue
 	(*ChildHold_Claim)(nil),       // 13: tutti.rows.ChildHold.Claim
 	(*ChildReservation_Take)(nil), // 14: tutti.rows.ChildReservation.Take
-	(*wire.RunStatus)(nil),        // 15: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),       // 16: tutti.v1.JobSpec
-	(tuttiv1.State)(0),            // 17: tutti.v1.State
-	(*tuttiv1.Event)(nil),         // 18: tutti.v1.Event
-	(*Ticket)(nil),                // 19: tutti.rows.Ticket
-	(*tuttiv1.Correction)(nil),    // 20: tutti.v1.Correction
-	(*Preparation)(nil),           // 21: tutti.rows.Preparation
-	(*wire.Part)(nil),             // 22: tutti.wire.Part
-	(*wire.Task)(nil),             // 23: tutti.wire.Task
-	(*wire.Hope)(nil),             // 24: tutti.wire.Hope
-	(*wire.Room)(nil),             // 25: tutti.wire.Room
-	(*wire.Payer)(nil),            // 26: tutti.wire.Payer
-	(*wire.Reserved)(nil),         // 27: tutti.wire.Reserved
+	(*wire.OldPiece)(nil),         // 15: tutti.wire.OldPiece
+	(*wire.RunStatus)(nil),        // 16: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),       // 17: tutti.v1.JobSpec
+	(tuttiv1.State)(0),            // 18: tutti.v1.State
+	(*tuttiv1.Event)(nil),         // 19: tutti.v1.Event
+	(*Ticket)(nil),                // 20: tutti.rows.Ticket
+	(*tuttiv1.Correction)(nil),    // 21: tutti.v1.Correction
+	(*Preparation)(nil),           // 22: tutti.rows.Preparation
+	(*wire.Part)(nil),             // 23: tutti.wire.Part
+	(*wire.Task)(nil),             // 24: tutti.wire.Task
+	(*wire.Hope)(nil),             // 25: tutti.wire.Hope
+	(*wire.Room)(nil),             // 26: tutti.wire.Room
+	(*wire.Payer)(nil),            // 27: tutti.wire.Payer
+	(*wire.Reserved)(nil),         // 28: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
 	2,  // 1: tutti.rows.ChildState.clocks:type_name -> tutti.rows.ChildClock
 	4,  // 2: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	15, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
-	11, // 4: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	16, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	17, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	15, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	18, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	19, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	20, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	21, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
-	12, // 13: tutti.rows.ChildJob.requeue:type_name -> tutti.rows.ChildJob.Requeue
-	22, // 14: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 15: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	22, // 16: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	23, // 17: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	13, // 18: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	13, // 19: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 20: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	13, // 21: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	24, // 22: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	15, // 23: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
-	25, // 24: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	26, // 25: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
-	27, // 26: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	14, // 27: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	18, // 28: tutti.rows.ChildJob.Requeue.history:type_name -> tutti.v1.Event
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 3: tutti.rows.ChildState.old_pieces:type_name -> tutti.wire.OldPiece
+	16, // 4: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	11, // 5: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	17, // 6: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	18, // 7: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	16, // 8: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	19, // 9: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	20, // 10: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	3,  // 11: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
+	21, // 12: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	22, // 13: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	12, // 14: tutti.rows.ChildJob.requeue:type_name -> tutti.rows.ChildJob.Requeue
+	23, // 15: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 16: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	23, // 17: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	24, // 18: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	13, // 19: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	13, // 20: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 21: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	13, // 22: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	25, // 23: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	16, // 24: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
+	26, // 25: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	27, // 26: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
+	28, // 27: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	14, // 28: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	19, // 29: tutti.rows.ChildJob.Requeue.history:type_name -> tutti.v1.Event
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

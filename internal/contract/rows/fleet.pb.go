@@ -79,6 +79,8 @@ func (FleetLeave) EnumDescriptor() ([]byte, []int) {
 // their own, so that a change costs the same whatever the run's size.
 type FleetRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch is that in which it was made.
+	Epoch uint64 `protobuf:"varint,1450,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Numbered has the nodes of a run with a stage-in, in the order of the numbers that they were told.
 	Numbered []int32 `protobuf:"varint,830,rep,packed,name=numbered,proto3" json:"numbered,omitempty"`
 	Job      uint64  `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -214,6 +216,13 @@ func (x *FleetRun) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FleetRun.ProtoReflect.Descriptor instead.
 func (*FleetRun) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FleetRun) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *FleetRun) GetNumbered() []int32 {
@@ -1721,8 +1730,9 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xdf\x0e\n" +
-	"\bFleetRun\x12\x1b\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf6\x0e\n" +
+	"\bFleetRun\x12\x15\n" +
+	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +

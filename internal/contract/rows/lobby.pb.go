@@ -102,6 +102,8 @@ type Ticket struct {
 	Doubted uint32 `protobuf:"varint,73,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// Restored is the hold that a restore puts on the job, until it is released. One that was under way gets that as it is requeued.
 	Restored tuttiv1.Cause `protobuf:"varint,120,opt,name=restored,proto3,enum=tutti.v1.Cause" json:"restored,omitempty"`
+	// Unseen is the first attempt that may have come after that restore's backup. It outlasts a release.
+	Unseen uint32 `protobuf:"varint,1450,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	// Asked takes the place of its spec's dependencies, once they have been changed.
 	Asked       *tuttiv1.Dependencies `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
 	KeepWaiting bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
@@ -212,6 +214,13 @@ func (x *Ticket) GetRestored() tuttiv1.Cause {
 		return x.Restored
 	}
 	return tuttiv1.Cause(0)
+}
+
+func (x *Ticket) GetUnseen() uint32 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
 }
 
 func (x *Ticket) GetAsked() *tuttiv1.Dependencies {
@@ -328,7 +337,9 @@ type RestoreFence struct {
 	// Span is for how long a script can go on with no word from its scheduler.
 	Span int64 `protobuf:"varint,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Dead has the agents, in order, whose machines have been declared dead since it began.
-	Dead          []int32 `protobuf:"varint,3,rep,packed,name=dead,proto3" json:"dead,omitempty"`
+	Dead []int32 `protobuf:"varint,3,rep,packed,name=dead,proto3" json:"dead,omitempty"`
+	// Since is when the first leader found it.
+	Since         int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +393,13 @@ func (x *RestoreFence) GetDead() []int32 {
 		return x.Dead
 	}
 	return nil
+}
+
+func (x *RestoreFence) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // LobbyArray is what changes about an array. Its spec has a row of its own.
@@ -1003,7 +1021,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x87\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xa0\x04\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1014,7 +1032,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
-	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\x12-\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\x12\x17\n" +
+	"\x06unseen\x18\xaa\v \x01(\rR\x06unseen\x12-\n" +
 	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
 	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\x12+\n" +
 	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
@@ -1024,11 +1043,12 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12\x16\n" +
-	"\x06heeded\x18\x04 \x01(\rR\x06heeded\"J\n" +
+	"\x06heeded\x18\x04 \x01(\rR\x06heeded\"`\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\x12\x12\n" +
-	"\x04dead\x18\x03 \x03(\x05R\x04dead\"\xd7\x02\n" +
+	"\x04dead\x18\x03 \x03(\x05R\x04dead\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd7\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

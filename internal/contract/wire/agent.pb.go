@@ -194,12 +194,14 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
 type ToAgent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch is the child's. It is zero until that is restored, or finds that its data has gone back.
+	Epoch uint64 `protobuf:"varint,1450,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ToAgent_Arm
@@ -257,6 +259,13 @@ func (x *ToAgent) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ToAgent.ProtoReflect.Descriptor instead.
 func (*ToAgent) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ToAgent) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *ToAgent) GetBody() isToAgent_Body {
@@ -1505,6 +1514,7 @@ func (x *Window) GetPlace() uint64 {
 // StartShare starts a share, armed or not, within its window or never.
 type StartShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Label *StartLabel            `protobuf:"bytes,1450,opt,name=label,proto3" json:"label,omitempty"`
 	// ForEpilog describes the job to the epilog of a share that stands by, whose own order says too little.
 	ForEpilog *StartShare `protobuf:"bytes,5200,opt,name=for_epilog,json=forEpilog,proto3" json:"for_epilog,omitempty"`
 	Share     uint64      `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
@@ -1560,6 +1570,13 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StartShare) GetLabel() *StartLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
 }
 
 func (x *StartShare) GetForEpilog() *StartShare {
@@ -1660,6 +1677,179 @@ func (x *StartShare) GetNumber() int32 {
 	return 0
 }
 
+// A StartLabel is what an agent keeps of a start, for a later epoch that lacks it. All but its epoch is only for the share with a run's first node.
+type StartLabel struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Nodes is a host list of all the run's.
+	Nodes string `protobuf:"bytes,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The rest is only for an ordinary job, and as in its task and its status.
+	User        string  `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Account     string  `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
+	Name        string  `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Limit       int64   `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Portion     float64 `protobuf:"fixed64,8,opt,name=portion,proto3" json:"portion,omitempty"`
+	Preemptible bool    `protobuf:"varint,9,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	// Key is set if it has one, and a script.
+	Key           *StartedKey `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartLabel) Reset() {
+	*x = StartLabel{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartLabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartLabel) ProtoMessage() {}
+
+func (x *StartLabel) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartLabel.ProtoReflect.Descriptor instead.
+func (*StartLabel) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StartLabel) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StartLabel) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *StartLabel) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *StartLabel) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *StartLabel) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *StartLabel) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StartLabel) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StartLabel) GetPortion() float64 {
+	if x != nil {
+		return x.Portion
+	}
+	return 0
+}
+
+func (x *StartLabel) GetPreemptible() bool {
+	if x != nil {
+		return x.Preemptible
+	}
+	return false
+}
+
+func (x *StartLabel) GetKey() *StartedKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// LastOrder says when an agent last had an order from an epoch.
+type LastOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastOrder) Reset() {
+	*x = LastOrder{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastOrder) ProtoMessage() {}
+
+func (x *LastOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastOrder.ProtoReflect.Descriptor instead.
+func (*LastOrder) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LastOrder) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LastOrder) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Setting is what a script is told about its run.
 type Setting struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1693,7 +1883,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1895,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1908,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Setting) GetCluster() string {
@@ -1830,7 +2020,7 @@ type Slices struct {
 
 func (x *Slices) Reset() {
 	*x = Slices{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2032,7 @@ func (x *Slices) String() string {
 func (*Slices) ProtoMessage() {}
 
 func (x *Slices) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2045,7 @@ func (x *Slices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slices.ProtoReflect.Descriptor instead.
 func (*Slices) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slices) GetNumbers() []int32 {
@@ -1916,7 +2106,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2118,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2131,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -2000,7 +2190,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2202,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2215,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -2109,7 +2299,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2311,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2324,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -2162,7 +2352,7 @@ type ProlongShare struct {
 
 func (x *ProlongShare) Reset() {
 	*x = ProlongShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2364,7 @@ func (x *ProlongShare) String() string {
 func (*ProlongShare) ProtoMessage() {}
 
 func (x *ProlongShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2377,7 @@ func (x *ProlongShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProlongShare.ProtoReflect.Descriptor instead.
 func (*ProlongShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProlongShare) GetShare() uint64 {
@@ -2214,7 +2404,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2416,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2429,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -2263,7 +2453,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2465,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2478,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -2328,7 +2518,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2530,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2543,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -2394,7 +2584,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2596,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2609,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -2438,7 +2628,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2640,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,12 +2653,14 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 // FromAgent tells what has changed on an agent.
 type FromAgent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// LastOrders has, in an inventory, those of the last two epochs that this process has heard.
+	LastOrders []*LastOrder `protobuf:"bytes,1450,rep,name=last_orders,json=lastOrders,proto3" json:"last_orders,omitempty"`
 	// Clock is read just before the message is sent.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Greeting makes this the inventory: every share, and every node that is down.
@@ -2495,7 +2687,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2699,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2712,14 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FromAgent) GetLastOrders() []*LastOrder {
+	if x != nil {
+		return x.LastOrders
+	}
+	return nil
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2634,7 +2833,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2845,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2858,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2692,7 +2891,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2903,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2916,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2738,7 +2937,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2949,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2962,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2792,7 +2991,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +3003,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +3016,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2872,7 +3071,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3083,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3096,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Receipt) GetShare() uint64 {
@@ -2950,7 +3149,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3161,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3174,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -3017,7 +3216,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3228,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3241,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -3073,7 +3272,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3284,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3297,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -3146,7 +3345,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3357,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3370,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -3314,14 +3513,16 @@ type ShareState struct {
 	// FixedLimit says that its watchdog is of format 5, and takes no longer limit.
 	FixedLimit bool `protobuf:"varint,945,opt,name=fixed_limit,json=fixedLimit,proto3" json:"fixed_limit,omitempty"`
 	// Origin is given only in an inventory, for a share of an ordinary job that was told to start.
-	Origin        *ShareState_Origin `protobuf:"bytes,946,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *ShareState_Origin `protobuf:"bytes,946,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Label is its order's. It is given only in an inventory.
+	Label         *StartLabel `protobuf:"bytes,1450,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3534,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3547,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -3671,6 +3872,13 @@ func (x *ShareState) GetOrigin() *ShareState_Origin {
 	return nil
 }
 
+func (x *ShareState) GetLabel() *StartLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
 // Shed is a node that has left its share. The times are as in a ShareState.
 type Shed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3683,7 +3891,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3903,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[35]
+	mi := &file_tutti_wire_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3916,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -3743,7 +3951,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3963,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[36]
+	mi := &file_tutti_wire_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3976,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Progress) GetOwn() uint64 {
@@ -3796,7 +4004,7 @@ type Checked_Turn struct {
 
 func (x *Checked_Turn) Reset() {
 	*x = Checked_Turn{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[37]
+	mi := &file_tutti_wire_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +4016,7 @@ func (x *Checked_Turn) String() string {
 func (*Checked_Turn) ProtoMessage() {}
 
 func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[37]
+	mi := &file_tutti_wire_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +4029,7 @@ func (x *Checked_Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked_Turn.ProtoReflect.Descriptor instead.
 func (*Checked_Turn) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Checked_Turn) GetPlace() uint64 {
@@ -3863,7 +4071,7 @@ type ShareState_Origin struct {
 
 func (x *ShareState_Origin) Reset() {
 	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[38]
+	mi := &file_tutti_wire_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +4083,7 @@ func (x *ShareState_Origin) String() string {
 func (*ShareState_Origin) ProtoMessage() {}
 
 func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[38]
+	mi := &file_tutti_wire_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4096,7 @@ func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState_Origin.ProtoReflect.Descriptor instead.
 func (*ShareState_Origin) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *ShareState_Origin) GetAttempt() uint32 {
@@ -3987,8 +4195,9 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x94\t\n" +
-	"\aToAgent\x12(\n" +
+	"tutti.wire\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xab\t\n" +
+	"\aToAgent\x12\x15\n" +
+	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
 	"\x06extend\x18\x03 \x01(\v2\x17.tutti.wire.ExtendShareH\x00R\x06extend\x12+\n" +
@@ -4095,9 +4304,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xb4\x03\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xe3\x03\n" +
 	"\n" +
-	"StartShare\x126\n" +
+	"StartShare\x12-\n" +
+	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x126\n" +
 	"\n" +
 	"for_epilog\x18\xd0( \x01(\v2\x16.tutti.wire.StartShareR\tforEpilog\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -4113,7 +4323,23 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\x12\x13\n" +
 	"\x04lost\x18\x92\x04 \x03(\x06R\x04lost\x12\x17\n" +
-	"\x06number\x18\x93\x04 \x01(\x05R\x06number\"\xec\x02\n" +
+	"\x06number\x18\x93\x04 \x01(\x05R\x06number\"\x90\x02\n" +
+	"\n" +
+	"StartLabel\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05nodes\x18\x03 \x01(\tR\x05nodes\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x05 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x03R\x05limit\x12\x18\n" +
+	"\aportion\x18\b \x01(\x01R\aportion\x12 \n" +
+	"\vpreemptible\x18\t \x01(\bR\vpreemptible\x12(\n" +
+	"\x03key\x18\n" +
+	" \x01(\v2\x16.tutti.wire.StartedKeyR\x03key\"1\n" +
+	"\tLastOrder\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xec\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -4171,8 +4397,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bdeferred\x18\xec@ \x01(\bR\bdeferred\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xd9\x04\n" +
-	"\tFromAgent\x12\x14\n" +
+	"\tReadClock\"\x92\x05\n" +
+	"\tFromAgent\x127\n" +
+	"\vlast_orders\x18\xaa\v \x03(\v2\x15.tutti.wire.LastOrderR\n" +
+	"lastOrders\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
 	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
@@ -4235,7 +4463,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\x83\x0e\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xb2\x0e\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4287,7 +4515,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xe3\x02\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x12-\n" +
+	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x1a\xe3\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
@@ -4340,7 +4569,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),             // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
@@ -4358,114 +4587,121 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ArmShare)(nil),          // 13: tutti.wire.ArmShare
 	(*Window)(nil),            // 14: tutti.wire.Window
 	(*StartShare)(nil),        // 15: tutti.wire.StartShare
-	(*Setting)(nil),           // 16: tutti.wire.Setting
-	(*Slices)(nil),            // 17: tutti.wire.Slices
-	(*Endpoint)(nil),          // 18: tutti.wire.Endpoint
-	(*Roster)(nil),            // 19: tutti.wire.Roster
-	(*ExtendShare)(nil),       // 20: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),      // 21: tutti.wire.ProlongShare
-	(*RenewFences)(nil),       // 22: tutti.wire.RenewFences
-	(*Renewal)(nil),           // 23: tutti.wire.Renewal
-	(*KillShare)(nil),         // 24: tutti.wire.KillShare
-	(*ForgetShares)(nil),      // 25: tutti.wire.ForgetShares
-	(*ReadClock)(nil),         // 26: tutti.wire.ReadClock
-	(*FromAgent)(nil),         // 27: tutti.wire.FromAgent
-	(*Trouble)(nil),           // 28: tutti.wire.Trouble
-	(*TroublesSaved)(nil),     // 29: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),      // 30: tutti.wire.CheckMachine
-	(*Checked)(nil),           // 31: tutti.wire.Checked
-	(*Receipt)(nil),           // 32: tutti.wire.Receipt
-	(*Knock)(nil),             // 33: tutti.wire.Knock
-	(*SignalShare)(nil),       // 34: tutti.wire.SignalShare
-	(*CueShare)(nil),          // 35: tutti.wire.CueShare
-	(*Greeting)(nil),          // 36: tutti.wire.Greeting
-	(*ShareState)(nil),        // 37: tutti.wire.ShareState
-	(*Shed)(nil),              // 38: tutti.wire.Shed
-	(*Progress)(nil),          // 39: tutti.wire.Progress
-	(*Checked_Turn)(nil),      // 40: tutti.wire.Checked.Turn
-	(*ShareState_Origin)(nil), // 41: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 42: tutti.wire.Visit
-	(*Task)(nil),              // 43: tutti.wire.Task
-	(*Meeting)(nil),           // 44: tutti.wire.Meeting
-	(*NodeList)(nil),          // 45: tutti.wire.NodeList
-	(*Place)(nil),             // 46: tutti.wire.Place
-	(Outcome)(0),              // 47: tutti.wire.Outcome
-	(*Signals)(nil),           // 48: tutti.wire.Signals
-	(*End)(nil),               // 49: tutti.wire.End
-	(Wish)(0),                 // 50: tutti.wire.Wish
+	(*StartLabel)(nil),        // 16: tutti.wire.StartLabel
+	(*LastOrder)(nil),         // 17: tutti.wire.LastOrder
+	(*Setting)(nil),           // 18: tutti.wire.Setting
+	(*Slices)(nil),            // 19: tutti.wire.Slices
+	(*Endpoint)(nil),          // 20: tutti.wire.Endpoint
+	(*Roster)(nil),            // 21: tutti.wire.Roster
+	(*ExtendShare)(nil),       // 22: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),      // 23: tutti.wire.ProlongShare
+	(*RenewFences)(nil),       // 24: tutti.wire.RenewFences
+	(*Renewal)(nil),           // 25: tutti.wire.Renewal
+	(*KillShare)(nil),         // 26: tutti.wire.KillShare
+	(*ForgetShares)(nil),      // 27: tutti.wire.ForgetShares
+	(*ReadClock)(nil),         // 28: tutti.wire.ReadClock
+	(*FromAgent)(nil),         // 29: tutti.wire.FromAgent
+	(*Trouble)(nil),           // 30: tutti.wire.Trouble
+	(*TroublesSaved)(nil),     // 31: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),      // 32: tutti.wire.CheckMachine
+	(*Checked)(nil),           // 33: tutti.wire.Checked
+	(*Receipt)(nil),           // 34: tutti.wire.Receipt
+	(*Knock)(nil),             // 35: tutti.wire.Knock
+	(*SignalShare)(nil),       // 36: tutti.wire.SignalShare
+	(*CueShare)(nil),          // 37: tutti.wire.CueShare
+	(*Greeting)(nil),          // 38: tutti.wire.Greeting
+	(*ShareState)(nil),        // 39: tutti.wire.ShareState
+	(*Shed)(nil),              // 40: tutti.wire.Shed
+	(*Progress)(nil),          // 41: tutti.wire.Progress
+	(*Checked_Turn)(nil),      // 42: tutti.wire.Checked.Turn
+	(*ShareState_Origin)(nil), // 43: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 44: tutti.wire.Visit
+	(*Task)(nil),              // 45: tutti.wire.Task
+	(*StartedKey)(nil),        // 46: tutti.wire.StartedKey
+	(*Meeting)(nil),           // 47: tutti.wire.Meeting
+	(*NodeList)(nil),          // 48: tutti.wire.NodeList
+	(*Place)(nil),             // 49: tutti.wire.Place
+	(Outcome)(0),              // 50: tutti.wire.Outcome
+	(*Signals)(nil),           // 51: tutti.wire.Signals
+	(*End)(nil),               // 52: tutti.wire.End
+	(Wish)(0),                 // 53: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
 	15, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	20, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	24, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	25, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	26, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	19, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	22, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	30, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	34, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	33, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	32, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
+	22, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	26, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	27, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	28, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	21, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	24, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	32, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	36, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	35, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	34, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
 	4,  // 12: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
 	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	29, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	42, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	35, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	21, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	31, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	44, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	37, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	23, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
 	8,  // 20: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
-	39, // 21: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
+	41, // 21: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
 	15, // 22: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
 	0,  // 23: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	37, // 24: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	39, // 24: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
 	1,  // 25: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
 	15, // 26: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	37, // 27: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	39, // 27: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 28: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 29: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	15, // 30: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	43, // 31: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	14, // 32: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	16, // 33: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	44, // 34: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	17, // 35: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	18, // 36: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	45, // 37: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	46, // 38: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	23, // 39: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	47, // 40: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	36, // 41: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	37, // 42: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	31, // 43: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	33, // 44: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	32, // 45: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	28, // 46: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	9,  // 47: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	12, // 48: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	10, // 49: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 50: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	15, // 51: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	40, // 52: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	43, // 53: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	37, // 54: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	18, // 55: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	48, // 56: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	39, // 57: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 58: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	47, // 59: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	18, // 60: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	49, // 61: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	38, // 62: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	50, // 63: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	41, // 64: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	14, // 65: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	16, // 30: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
+	15, // 31: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	45, // 32: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	14, // 33: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	18, // 34: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	46, // 35: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
+	47, // 36: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	19, // 37: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	20, // 38: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	48, // 39: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	49, // 40: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	25, // 41: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	50, // 42: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	17, // 43: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
+	38, // 44: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	39, // 45: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	33, // 46: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	35, // 47: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	34, // 48: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	30, // 49: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	9,  // 50: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	12, // 51: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	10, // 52: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 53: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	15, // 54: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	42, // 55: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	45, // 56: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	39, // 57: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	20, // 58: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	51, // 59: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	41, // 60: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 61: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	50, // 62: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	20, // 63: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	52, // 64: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	40, // 65: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	53, // 66: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	43, // 67: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	16, // 68: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	14, // 69: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4473,6 +4709,7 @@ func file_tutti_wire_agent_proto_init() {
 	if File_tutti_wire_agent_proto != nil {
 		return
 	}
+	file_tutti_wire_link_proto_init()
 	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
 	file_tutti_wire_visit_proto_init()
@@ -4500,14 +4737,14 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_RunEpilogs)(nil),
 		(*ToAgent_Progress)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[28].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1946,8 +1946,10 @@ type JobNews struct {
 	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
 	Cancel        *JobNews_Cancel `protobuf:"bytes,550,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Remnant, from a restored parent, names an attempt. The child answers with the rest.
-	Remnant       *Remnant     `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
-	Keys          *StartedKeys `protobuf:"bytes,530,opt,name=keys,proto3" json:"keys,omitempty"`
+	Remnant *Remnant     `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Keys    *StartedKeys `protobuf:"bytes,530,opt,name=keys,proto3" json:"keys,omitempty"`
+	// OldPieces come from a restored child, which repeats them in each session until the parent has sent them back.
+	OldPieces     []*OldPiece `protobuf:"bytes,1450,rep,name=old_pieces,json=oldPieces,proto3" json:"old_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,6 +2075,74 @@ func (x *JobNews) GetKeys() *StartedKeys {
 	return nil
 }
 
+func (x *JobNews) GetOldPieces() []*OldPiece {
+	if x != nil {
+		return x.OldPieces
+	}
+	return nil
+}
+
+// An OldPiece is one that a restore has made its cluster forget, and that came to its own end before it could be stopped.
+type OldPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Report        string                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldPiece) Reset() {
+	*x = OldPiece{}
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldPiece) ProtoMessage() {}
+
+func (x *OldPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldPiece.ProtoReflect.Descriptor instead.
+func (*OldPiece) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *OldPiece) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *OldPiece) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *OldPiece) GetReport() string {
+	if x != nil {
+		return x.Report
+	}
+	return ""
+}
+
 // Ask requests a Quote, and watches the part if it is new. For a part with a
 // committed hold, it asks where the hold could move, and the hold's own nodes
 // count as room.
@@ -2102,7 +2172,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2184,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2197,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -2233,7 +2303,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2315,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2328,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -2399,7 +2469,7 @@ type Hope struct {
 
 func (x *Hope) Reset() {
 	*x = Hope{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2481,7 @@ func (x *Hope) String() string {
 func (*Hope) ProtoMessage() {}
 
 func (x *Hope) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2494,7 @@ func (x *Hope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hope.ProtoReflect.Descriptor instead.
 func (*Hope) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hope) GetStart() int64 {
@@ -2452,7 +2522,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2534,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2547,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Growth) GetFrom() int64 {
@@ -2506,7 +2576,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2588,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2601,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -2560,7 +2630,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2642,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2655,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -2617,7 +2687,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2699,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2712,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -2686,7 +2756,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2768,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2781,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -2765,7 +2835,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2847,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2860,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -2857,7 +2927,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2939,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2952,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -2936,7 +3006,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3018,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3031,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -3033,7 +3103,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3115,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3128,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fallback) GetStart() int64 {
@@ -3089,7 +3159,7 @@ type Retime struct {
 
 func (x *Retime) Reset() {
 	*x = Retime{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3171,7 @@ func (x *Retime) String() string {
 func (*Retime) ProtoMessage() {}
 
 func (x *Retime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3184,7 @@ func (x *Retime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retime.ProtoReflect.Descriptor instead.
 func (*Retime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Retime) GetJob() uint64 {
@@ -3155,7 +3225,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3237,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3250,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -3202,7 +3272,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3284,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3297,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -3265,7 +3335,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3347,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3360,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -3330,7 +3400,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3412,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3425,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -3408,7 +3478,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3490,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3503,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -3478,7 +3548,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3560,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3573,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -3552,7 +3622,7 @@ type Cues struct {
 
 func (x *Cues) Reset() {
 	*x = Cues{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3634,7 @@ func (x *Cues) String() string {
 func (*Cues) ProtoMessage() {}
 
 func (x *Cues) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3647,7 @@ func (x *Cues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cues.ProtoReflect.Descriptor instead.
 func (*Cues) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Cues) GetJob() uint64 {
@@ -3640,7 +3710,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3722,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3735,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -3728,7 +3798,7 @@ type Payer struct {
 
 func (x *Payer) Reset() {
 	*x = Payer{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3810,7 @@ func (x *Payer) String() string {
 func (*Payer) ProtoMessage() {}
 
 func (x *Payer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3823,7 @@ func (x *Payer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payer.ProtoReflect.Descriptor instead.
 func (*Payer) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Payer) GetAccount() string {
@@ -3785,7 +3855,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3867,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3880,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3858,7 +3928,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3940,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3953,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3933,7 +4003,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4015,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4028,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3991,14 +4061,16 @@ type Inventory struct {
 	// RestoredAlone says that the child has been restored without its parent, and so has forgotten every earlier workflow.
 	RestoredAlone bool `protobuf:"varint,700,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	// Fenced says that pieces which a restore has made it forget may still be running.
-	Fenced        bool `protobuf:"varint,701,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,701,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Marks has only ids and progress. So a parent whose data has gone back learns that before it acts.
+	Marks         *JobNews `protobuf:"bytes,1450,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4082,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4095,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -4054,6 +4126,13 @@ func (x *Inventory) GetFenced() bool {
 	return false
 }
 
+func (x *Inventory) GetMarks() *JobNews {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Recount asks for an Inventory in the middle of a session, and changes nothing. A partner's link opens with one.
 type Recount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4064,7 +4143,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4155,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4168,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -4145,7 +4224,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4236,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4249,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -4312,7 +4391,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4403,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4416,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -4373,7 +4452,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4464,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4477,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Prolong) GetJob() uint64 {
@@ -4437,7 +4516,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4528,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4541,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Room) GetLimit() int64 {
@@ -4505,7 +4584,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4596,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4609,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reserve) GetNumber() uint64 {
@@ -4570,7 +4649,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4661,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4674,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{48}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Reserved) GetName() string {
@@ -4682,7 +4761,7 @@ type Lacks struct {
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4773,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4786,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Lacks) GetNumber() uint64 {
@@ -4739,15 +4818,17 @@ type Remnant struct {
 	// Part is unset if the child does not know the attempt.
 	Part *Part `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
 	// Tasks match the part's pieces, if it was armed and the question has with_tasks.
-	Tasks         []*Task `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	WithTasks     bool    `protobuf:"varint,700,opt,name=with_tasks,json=withTasks,proto3" json:"with_tasks,omitempty"`
+	Tasks     []*Task `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	WithTasks bool    `protobuf:"varint,700,opt,name=with_tasks,json=withTasks,proto3" json:"with_tasks,omitempty"`
+	// Name is the job's, if the child has it.
+	Name          string `protobuf:"bytes,1450,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4840,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4853,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Remnant) GetJob() uint64 {
@@ -4810,6 +4891,13 @@ func (x *Remnant) GetWithTasks() bool {
 	return false
 }
 
+func (x *Remnant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // A StartedKey is a copy of the parent's row for the key of a workflow, or its array, that has had go.
 type StartedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4822,7 +4910,7 @@ type StartedKey struct {
 
 func (x *StartedKey) Reset() {
 	*x = StartedKey{}
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4922,7 @@ func (x *StartedKey) String() string {
 func (*StartedKey) ProtoMessage() {}
 
 func (x *StartedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4935,7 @@ func (x *StartedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedKey.ProtoReflect.Descriptor instead.
 func (*StartedKey) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{51}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StartedKey) GetJob() uint64 {
@@ -4882,7 +4970,7 @@ type StartedKeys struct {
 
 func (x *StartedKeys) Reset() {
 	*x = StartedKeys{}
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4982,7 @@ func (x *StartedKeys) String() string {
 func (*StartedKeys) ProtoMessage() {}
 
 func (x *StartedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[52]
+	mi := &file_tutti_wire_link_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4995,7 @@ func (x *StartedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedKeys.ProtoReflect.Descriptor instead.
 func (*StartedKeys) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{52}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StartedKeys) GetAfter() uint64 {
@@ -4940,7 +5028,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[53]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5040,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[53]
+	mi := &file_tutti_wire_link_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5014,7 +5102,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5114,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[54]
+	mi := &file_tutti_wire_link_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5196,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[55]
+	mi := &file_tutti_wire_link_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5208,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[55]
+	mi := &file_tutti_wire_link_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5286,7 @@ type JobNews_Cancel struct {
 
 func (x *JobNews_Cancel) Reset() {
 	*x = JobNews_Cancel{}
-	mi := &file_tutti_wire_link_proto_msgTypes[56]
+	mi := &file_tutti_wire_link_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5298,7 @@ func (x *JobNews_Cancel) String() string {
 func (*JobNews_Cancel) ProtoMessage() {}
 
 func (x *JobNews_Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[56]
+	mi := &file_tutti_wire_link_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5354,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[57]
+	mi := &file_tutti_wire_link_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5366,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[57]
+	mi := &file_tutti_wire_link_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5379,7 @@ func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
 func (*Lacks_Lack) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{49, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *Lacks_Lack) GetName() string {
@@ -5463,7 +5551,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xd5\b\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x8b\t\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -5477,7 +5565,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x123\n" +
 	"\x06cancel\x18\xa6\x04 \x01(\v2\x1a.tutti.wire.JobNews.CancelR\x06cancel\x12.\n" +
 	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x12,\n" +
-	"\x04keys\x18\x92\x04 \x01(\v2\x17.tutti.wire.StartedKeysR\x04keys\x1aq\n" +
+	"\x04keys\x18\x92\x04 \x01(\v2\x17.tutti.wire.StartedKeysR\x04keys\x124\n" +
+	"\n" +
+	"old_pieces\x18\xaa\v \x03(\v2\x14.tutti.wire.OldPieceR\toldPieces\x1aq\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
@@ -5506,7 +5596,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04made\x18\x04 \x01(\bH\x00R\x04made\x88\x01\x01B\a\n" +
 	"\x05_madeB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fenced\"\xbf\x01\n" +
+	"\a_fenced\"N\n" +
+	"\bOldPiece\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
+	"\x06report\x18\x03 \x01(\tR\x06report\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -5648,12 +5742,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bPartners\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x19\n" +
-	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"\x95\x01\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"\xc1\x01\n" +
 	"\tInventory\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\x12&\n" +
 	"\x0erestored_alone\x18\xbc\x05 \x01(\bR\rrestoredAlone\x12\x17\n" +
-	"\x06fenced\x18\xbd\x05 \x01(\bR\x06fenced\"\x19\n" +
+	"\x06fenced\x18\xbd\x05 \x01(\bR\x06fenced\x12*\n" +
+	"\x05marks\x18\xaa\v \x01(\v2\x13.tutti.wire.JobNewsR\x05marks\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xbb\x04\n" +
 	"\x06Report\x12\x10\n" +
@@ -5715,14 +5810,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x1a:\n" +
 	"\fClassesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xb8\x01\n" +
 	"\aRemnant\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12&\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1e\n" +
 	"\n" +
-	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks\"F\n" +
+	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks\x12\x13\n" +
+	"\x04name\x18\xaa\v \x01(\tR\x04name\"F\n" +
 	"\n" +
 	"StartedKey\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
@@ -5751,7 +5847,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),                  // 0: tutti.wire.Phase
 	(*ToChild)(nil),             // 1: tutti.wire.ToChild
@@ -5770,155 +5866,158 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Withdraw)(nil),            // 14: tutti.wire.Withdraw
 	(*Rank)(nil),                // 15: tutti.wire.Rank
 	(*JobNews)(nil),             // 16: tutti.wire.JobNews
-	(*Ask)(nil),                 // 17: tutti.wire.Ask
-	(*Quote)(nil),               // 18: tutti.wire.Quote
-	(*Hope)(nil),                // 19: tutti.wire.Hope
-	(*Growth)(nil),              // 20: tutti.wire.Growth
-	(*AskEstimates)(nil),        // 21: tutti.wire.AskEstimates
-	(*Estimates)(nil),           // 22: tutti.wire.Estimates
-	(*Decline)(nil),             // 23: tutti.wire.Decline
-	(*Nudge)(nil),               // 24: tutti.wire.Nudge
-	(*Hold)(nil),                // 25: tutti.wire.Hold
-	(*Held)(nil),                // 26: tutti.wire.Held
-	(*Commit)(nil),              // 27: tutti.wire.Commit
-	(*Fallback)(nil),            // 28: tutti.wire.Fallback
-	(*Retime)(nil),              // 29: tutti.wire.Retime
-	(*Settle)(nil),              // 30: tutti.wire.Settle
-	(*Abort)(nil),               // 31: tutti.wire.Abort
-	(*Doubt)(nil),               // 32: tutti.wire.Doubt
-	(*Go)(nil),                  // 33: tutti.wire.Go
-	(*Extend)(nil),              // 34: tutti.wire.Extend
-	(*SignalPart)(nil),          // 35: tutti.wire.SignalPart
-	(*Cues)(nil),                // 36: tutti.wire.Cues
-	(*Release)(nil),             // 37: tutti.wire.Release
-	(*Payer)(nil),               // 38: tutti.wire.Payer
-	(*Forget)(nil),              // 39: tutti.wire.Forget
-	(*Standby)(nil),             // 40: tutti.wire.Standby
-	(*Partners)(nil),            // 41: tutti.wire.Partners
-	(*Inventory)(nil),           // 42: tutti.wire.Inventory
-	(*Recount)(nil),             // 43: tutti.wire.Recount
-	(*Report)(nil),              // 44: tutti.wire.Report
-	(*Places)(nil),              // 45: tutti.wire.Places
-	(*Prolong)(nil),             // 46: tutti.wire.Prolong
-	(*Room)(nil),                // 47: tutti.wire.Room
-	(*Reserve)(nil),             // 48: tutti.wire.Reserve
-	(*Reserved)(nil),            // 49: tutti.wire.Reserved
-	(*Lacks)(nil),               // 50: tutti.wire.Lacks
-	(*Remnant)(nil),             // 51: tutti.wire.Remnant
-	(*StartedKey)(nil),          // 52: tutti.wire.StartedKey
-	(*StartedKeys)(nil),         // 53: tutti.wire.StartedKeys
-	(*JobNews_End)(nil),         // 54: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),       // 55: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil),      // 56: tutti.wire.JobNews.Naming
-	(*JobNews_Cancel)(nil),      // 57: tutti.wire.JobNews.Cancel
-	(*Lacks_Lack)(nil),          // 58: tutti.wire.Lacks.Lack
-	nil,                         // 59: tutti.wire.Lacks.ClassesEntry
-	(*Visit)(nil),               // 60: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),       // 61: tutti.v1.Piece
-	(*Task)(nil),                // 62: tutti.wire.Task
-	(*Meeting)(nil),             // 63: tutti.wire.Meeting
-	(*Signals)(nil),             // 64: tutti.wire.Signals
-	(Outcome)(0),                // 65: tutti.wire.Outcome
-	(*RunStatus)(nil),           // 66: tutti.wire.RunStatus
-	(*Place)(nil),               // 67: tutti.wire.Place
-	(*tuttiv1.Reservation)(nil), // 68: tutti.v1.Reservation
-	(tuttiv1.State)(0),          // 69: tutti.v1.State
-	(*tuttiv1.Dependency)(nil),  // 70: tutti.v1.Dependency
+	(*OldPiece)(nil),            // 17: tutti.wire.OldPiece
+	(*Ask)(nil),                 // 18: tutti.wire.Ask
+	(*Quote)(nil),               // 19: tutti.wire.Quote
+	(*Hope)(nil),                // 20: tutti.wire.Hope
+	(*Growth)(nil),              // 21: tutti.wire.Growth
+	(*AskEstimates)(nil),        // 22: tutti.wire.AskEstimates
+	(*Estimates)(nil),           // 23: tutti.wire.Estimates
+	(*Decline)(nil),             // 24: tutti.wire.Decline
+	(*Nudge)(nil),               // 25: tutti.wire.Nudge
+	(*Hold)(nil),                // 26: tutti.wire.Hold
+	(*Held)(nil),                // 27: tutti.wire.Held
+	(*Commit)(nil),              // 28: tutti.wire.Commit
+	(*Fallback)(nil),            // 29: tutti.wire.Fallback
+	(*Retime)(nil),              // 30: tutti.wire.Retime
+	(*Settle)(nil),              // 31: tutti.wire.Settle
+	(*Abort)(nil),               // 32: tutti.wire.Abort
+	(*Doubt)(nil),               // 33: tutti.wire.Doubt
+	(*Go)(nil),                  // 34: tutti.wire.Go
+	(*Extend)(nil),              // 35: tutti.wire.Extend
+	(*SignalPart)(nil),          // 36: tutti.wire.SignalPart
+	(*Cues)(nil),                // 37: tutti.wire.Cues
+	(*Release)(nil),             // 38: tutti.wire.Release
+	(*Payer)(nil),               // 39: tutti.wire.Payer
+	(*Forget)(nil),              // 40: tutti.wire.Forget
+	(*Standby)(nil),             // 41: tutti.wire.Standby
+	(*Partners)(nil),            // 42: tutti.wire.Partners
+	(*Inventory)(nil),           // 43: tutti.wire.Inventory
+	(*Recount)(nil),             // 44: tutti.wire.Recount
+	(*Report)(nil),              // 45: tutti.wire.Report
+	(*Places)(nil),              // 46: tutti.wire.Places
+	(*Prolong)(nil),             // 47: tutti.wire.Prolong
+	(*Room)(nil),                // 48: tutti.wire.Room
+	(*Reserve)(nil),             // 49: tutti.wire.Reserve
+	(*Reserved)(nil),            // 50: tutti.wire.Reserved
+	(*Lacks)(nil),               // 51: tutti.wire.Lacks
+	(*Remnant)(nil),             // 52: tutti.wire.Remnant
+	(*StartedKey)(nil),          // 53: tutti.wire.StartedKey
+	(*StartedKeys)(nil),         // 54: tutti.wire.StartedKeys
+	(*JobNews_End)(nil),         // 55: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),       // 56: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil),      // 57: tutti.wire.JobNews.Naming
+	(*JobNews_Cancel)(nil),      // 58: tutti.wire.JobNews.Cancel
+	(*Lacks_Lack)(nil),          // 59: tutti.wire.Lacks.Lack
+	nil,                         // 60: tutti.wire.Lacks.ClassesEntry
+	(*Visit)(nil),               // 61: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),       // 62: tutti.v1.Piece
+	(*Task)(nil),                // 63: tutti.wire.Task
+	(*Meeting)(nil),             // 64: tutti.wire.Meeting
+	(*Signals)(nil),             // 65: tutti.wire.Signals
+	(Outcome)(0),                // 66: tutti.wire.Outcome
+	(*RunStatus)(nil),           // 67: tutti.wire.RunStatus
+	(*Place)(nil),               // 68: tutti.wire.Place
+	(*tuttiv1.Reservation)(nil), // 69: tutti.v1.Reservation
+	(tuttiv1.State)(0),          // 70: tutti.v1.State
+	(*tuttiv1.Dependency)(nil),  // 71: tutti.v1.Dependency
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	8,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	17, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	23, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	25, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	27, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	31, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	33, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	34, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	37, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	39, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	18, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	24, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	26, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	28, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	32, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	34, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	35, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	38, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	40, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	14, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	32, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	33, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	15, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	30, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	31, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
 	16, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
 	12, // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
 	9,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	21, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	35, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	40, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	41, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	43, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	45, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	60, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	36, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	46, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	48, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
-	29, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
+	22, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	36, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	41, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	42, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	44, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	46, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	61, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	37, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
+	47, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	49, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	30, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
 	4,  // 28: tutti.wire.ToChild.allow_epilogs:type_name -> tutti.wire.EpilogDebt
-	42, // 29: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	18, // 30: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	24, // 31: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	26, // 32: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	44, // 33: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	43, // 29: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	19, // 30: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	25, // 31: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	27, // 32: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	45, // 33: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
 	16, // 34: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
 	10, // 35: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	5,  // 36: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	22, // 37: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	50, // 38: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	23, // 37: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	51, // 38: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
 	3,  // 39: tutti.wire.ToParent.epilog_debts:type_name -> tutti.wire.EpilogDebts
 	4,  // 40: tutti.wire.EpilogDebts.owed:type_name -> tutti.wire.EpilogDebt
-	61, // 41: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	62, // 41: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	7,  // 42: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
 	6,  // 43: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	11, // 44: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	13, // 45: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	54, // 46: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	55, // 47: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	56, // 48: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	57, // 49: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
-	51, // 50: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	53, // 51: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
-	6,  // 52: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	20, // 53: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	19, // 54: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	18, // 55: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	6,  // 56: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	62, // 57: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	28, // 58: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	62, // 59: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	19, // 60: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	63, // 61: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	52, // 62: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
-	64, // 63: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	64, // 64: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	65, // 65: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	28, // 66: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	38, // 67: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	44, // 68: tutti.wire.Forget.end:type_name -> tutti.wire.Report
-	44, // 69: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 70: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	66, // 71: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	66, // 72: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	47, // 73: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	38, // 74: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	67, // 75: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	47, // 76: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	49, // 77: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	61, // 78: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	68, // 79: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
-	58, // 80: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	59, // 81: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	6,  // 82: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	62, // 83: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	52, // 84: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	69, // 85: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	54, // 86: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	70, // 87: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	55, // 46: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	56, // 47: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	57, // 48: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	58, // 49: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
+	52, // 50: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	54, // 51: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
+	17, // 52: tutti.wire.JobNews.old_pieces:type_name -> tutti.wire.OldPiece
+	6,  // 53: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	21, // 54: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	20, // 55: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	19, // 56: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	6,  // 57: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	63, // 58: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	29, // 59: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	63, // 60: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	20, // 61: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	64, // 62: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	53, // 63: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
+	65, // 64: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	65, // 65: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	66, // 66: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	29, // 67: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 68: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	45, // 69: tutti.wire.Forget.end:type_name -> tutti.wire.Report
+	45, // 70: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	16, // 71: tutti.wire.Inventory.marks:type_name -> tutti.wire.JobNews
+	0,  // 72: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	67, // 73: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	67, // 74: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	48, // 75: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	39, // 76: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	68, // 77: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	48, // 78: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	50, // 79: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	62, // 80: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	69, // 81: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	59, // 82: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	60, // 83: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	6,  // 84: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	63, // 85: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	53, // 86: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	70, // 87: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	55, // 88: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	71, // 89: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5974,14 +6073,14 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_EpilogDebts)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[15].OneofWrappers = []any{}
-	file_tutti_wire_link_proto_msgTypes[56].OneofWrappers = []any{}
+	file_tutti_wire_link_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,7 @@ var fields = map[protoreflect.FullName]string{
 
 	// News.
 	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays epilog_debts:stays`,
-	"tutti.wire.Inventory": `reports fenced answers:stays restored_alone:stays`,
+	"tutti.wire.Inventory": `reports fenced answers:stays restored_alone:stays marks:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
 		growth least hope overhead:span clear_by:time`,
