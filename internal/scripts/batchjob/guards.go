@@ -93,6 +93,10 @@ type guards struct {
 	deserter string
 }
 
+// outOfTheWay is srun's --external-launcher, in a form that versions before 23.11 pass over. Later
+// ones start no step that is to fill its nodes beside any other kind, even one with --overlap.
+const outOfTheWay = "SLURM_EXTERNAL_LAUNCHER=1"
+
 // onEveryNode returns the srun that gives each of the job's nodes a role.
 func onEveryNode(ticket *wire.PilotTicket, nodes int, role, dir string) (*exec.Cmd, error) {
 	program, err := os.Executable()
@@ -114,7 +118,7 @@ func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(fun
 		return nil, err
 	}
 	var complaint strings.Builder
-	srun.Stderr, srun.Env = &complaint, append(srun.Env, bridgeVariable(ticket))
+	srun.Stderr, srun.Env = &complaint, append(srun.Env, bridgeVariable(ticket), outOfTheWay)
 	input, err := srun.StdinPipe()
 	if err != nil {
 		return nil, err
