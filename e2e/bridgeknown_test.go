@@ -24,8 +24,11 @@ func (s *bridgedSite) flood() error {
 func TestBridgeFloodsNoQueueWhosePluginRenamesJobs(t *testing.T) {
 	s := newBridgedSite(t, true)
 	s.plugIn(`job.name = "site." .. job.name`)
-	s.await(s.submit(s.workflow("true", "true")).Id, "its end or a flood", func(job *tuttiv1.Job) bool { return job.Ended != 0 || s.flood() != nil })
-	knownbug.Expect(t, "T29-9", s.flood())
+	job := s.await(s.submit(s.workflow("true", "true")).Id, "its end or a flood", func(job *tuttiv1.Job) bool { return job.Ended != 0 || s.flood() != nil })
+	if check(t, s.flood()); !strings.Contains(job.Summary.Reason, "renames") {
+		t.Errorf("it is %v", job.Summary)
+	}
+	s.eventually("an empty queue", func() bool { return s.slurm(ash, "squeue", "--noheader") == "" })
 }
 
 func TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent(t *testing.T) {

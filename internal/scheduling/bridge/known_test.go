@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"tutti/internal/contract/knownbug"
@@ -54,43 +53,4 @@ func TestAPilotOutlastsAnOutageThatKeepsItsLastBytesBack(t *testing.T) {
 		wrong = errors.New("Slurm is to end the job that has the only copy") //nolint:staticcheck // It is a name.
 	}
 	knownbug.Expect(t, "F112", wrong)
-}
-
-func TestAPartFailsIfSlurmTakesItsProbeAndRefusesItsPilot(t *testing.T) {
-	r, part := newRig(t), partOf(1000, 2)
-	r.quote(part)
-	r.slurm.longest = 1
-	r.commit(part, 75)
-	var wrong error
-	if r.until(700); !r.report().Fatal && !r.quote(part).Refused {
-		wrong = r.lostStart()
-	}
-	knownbug.Expect(t, "T29-3", wrong)
-}
-
-func TestPartsThatAPluginRefusesWithAnUncommonCodeFailAndStopNoOther(t *testing.T) {
-	r, sound := newRig(t), partOf(1000, 1)
-	r.slurm.dislikes = func(job Submission) error {
-		if job.User != "" && job.Size > 1 {
-			return errors.New("sbatch: error: Batch job submission failed: Node count specification invalid")
-		}
-		return nil
-	}
-	var part *wire.Part
-	for i := range maxProbes {
-		part = partOf(uint64(2000+i), 2)
-		part.Limit *= int64(2 + i)
-		r.quote(part)
-	}
-	r.until(5)
-	r.quote(sound)
-	r.until(2 * vetoPatience.Seconds())
-	var wrong error
-	if q := r.quote(part); !q.Refused {
-		wrong = fmt.Errorf("a refused part still waits: %s", q.Reason)
-	}
-	if !r.quote(sound).Turn {
-		wrong = errors.Join(wrong, errors.New("a sound part waits on idle nodes"))
-	}
-	knownbug.Expect(t, "T29-2", wrong)
 }

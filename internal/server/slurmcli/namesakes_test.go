@@ -1,13 +1,11 @@
 package slurmcli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/pilot"
 )
@@ -42,10 +40,8 @@ func TestAMovedReceiptIsKnownAtOnceByItsComment(t *testing.T) {
 	}
 }
 
-func TestKnownAMovedRankJobIsDisownedUntilItsScriptIsRead(t *testing.T) {
-	var err error
-	if !behindSlowJobs(t, "rank-4", "") {
-		err = errors.New("a new leader would submit it again")
+func TestAMovedRankJobIsKnownAtOnceByItsComment(t *testing.T) {
+	if !behindSlowJobs(t, "rank-4", rankComment) {
+		t.Error("a new leader would submit it again")
 	}
-	knownbug.Expect(t, "T36-4", err)
 }
