@@ -72,6 +72,12 @@ func Check() error {
 	return nil
 }
 
+// Version returns the year and month of this machine's Slurm, as in "24.11", or "" if it has none.
+func Version() string {
+	output, _ := exec.Command(filepath.Join(daemons, "slurmd"), "-V").Output() // Check says what is missing.
+	return regexp.MustCompile(`\d\d\.\d\d`).FindString(string(output))
+}
+
 // Start starts a cluster in a folder of its own, and waits for its nodes. Each setting is a
 // line for slurm.conf.
 func Start(ctx context.Context, name string, nodes int, settings ...string) (*Cluster, error) {
@@ -161,7 +167,7 @@ PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:
 `, controller, port, nodes, strings.Join(addresses, ","), port+1, port+nodes))
 	// From version 24 slurmd wants control groups unless it is told otherwise, in words that 22 refuses.
 	var cgroups string
-	if version, _ := exec.Command(filepath.Join(daemons, "slurmd"), "-V").Output(); !regexp.MustCompile(` 2[23]\.`).Match(version) {
+	if Version() >= "24" {
 		cgroups = "CgroupPlugin=disabled\n"
 	}
 	if slices.Contains(settings, SharedNodes) {

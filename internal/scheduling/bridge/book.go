@@ -26,6 +26,7 @@ type book struct {
 	pilots map[string]*piece
 	// barred has, by job, the workflows whose holds were given up lately.
 	barred map[uint64]ban
+	vetoes map[uint64]holdVetoes
 	// suspects has the nodes on which pilots have failed lately, oldest first.
 	suspects []suspect
 	// exiting has until when each pilot that has told of its end is left to exit by itself, so
@@ -40,6 +41,7 @@ type book struct {
 }
 
 func (b *book) start() {
+	b.vetoes = map[uint64]holdVetoes{}
 	b.barred, b.exiting, b.spared = map[uint64]ban{}, map[jobKey]core.Time{}, map[uint64]spare{}
 	for _, row := range b.loaded {
 		b.wake(b.add(row))
@@ -106,6 +108,9 @@ func (b *book) board(spec *wire.Part) *board {
 func (b *book) scanned() {
 	now := b.env.Now()
 	maps.DeleteFunc(b.barred, func(_ uint64, n ban) bool { return now >= n.until })
+	maps.DeleteFunc(b.vetoes, func(_ uint64, v holdVetoes) bool {
+		return now.Sub(max(v.reservation.last, v.pilot.last)) >= refusalPatience
+	})
 	b.suspects = slices.DeleteFunc(b.suspects, func(s suspect) bool { return now >= s.until })
 	maps.DeleteFunc(b.exiting, func(_ jobKey, until core.Time) bool { return now >= until })
 	maps.DeleteFunc(b.spared, func(_ uint64, s spare) bool { return now >= s.until })

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -52,6 +53,7 @@ func (b *book) answerTrouble(h *hold, t trouble) {
 	case t.passing && t.piece.row.Retries == 0:
 		b.giveUp(h, t.why)
 	default:
+		b.notePilot(h, t.refusal)
 		b.timeLateness(h, t)
 		b.suspect(h, t.node)
 		b.bar(h, ban{reason: t.why})
@@ -67,6 +69,8 @@ type trouble struct {
 	piece *piece
 	// passing is set if an outage of the bridge or a prolog could have caused it. Slurm itself shuns the node of such a prolog.
 	passing bool
+	// refusal is set if Slurm did not take a pilot.
+	refusal error
 }
 
 // troubleAtGate returns the zero trouble if there is none.
@@ -84,6 +88,8 @@ func (b *book) troubleAtGate(h *hold) trouble {
 			t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && (lost || b.view.Prologs > 0) && p.row.Retries == 0
 		case b.hangs(p):
 			t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
+		case j != nil && j.Requeued && j.State < Running:
+			t = trouble{why: fmt.Sprintf("Slurm requeued its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: true}
 		case j == nil || j.State != Over && j.Verdict == 0:
 			continue
 		case j.Verdict != 0:
@@ -117,7 +123,8 @@ func (h *hold) lateness() trouble {
 	for _, p := range h.pieces {
 		switch j := p.job(); {
 		case j == nil && p.failure != nil:
-			return trouble{why: "Slurm refused its job: " + p.failure.Error()}
+			why := strings.TrimPrefix(p.failure.Error(), ErrVetoed.Error()+": ")
+			return trouble{why: "Slurm refused its job: " + why, refusal: p.failure}
 		case j != nil && j.State < Running:
 			return trouble{why: fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)}
 		case j != nil && h.view.Prologs > 0 && p.unprepared():
@@ -166,6 +173,7 @@ func (b *book) Go(m *wire.Go) {
 	row := h.row
 	row.Phase, row.Tentative, row.Meeting = going, nil, m.Meeting
 	h.owesHeld = false
+	b.notePilot(h, nil)
 	for _, p := range h.pieces {
 		p.chargeStageIn()
 	}

@@ -16,6 +16,7 @@ func (b *book) inspect(h *hold) {
 		} else if h.seen[r.Number] == 0 {
 			h.seen[r.Number] = b.env.Now()
 			delete(h.refused, r.Number)
+			b.noteReservation(h, nil)
 		}
 		b.noteUnseen(h, r)
 	}
@@ -29,6 +30,7 @@ func (b *book) inspect(h *hold) {
 	}
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) {
+			b.noteReservation(h, h.refused[r.Number])
 			b.dropTentative(h)
 			b.report(h)
 		} else if h.seen[r.Number] != 0 {

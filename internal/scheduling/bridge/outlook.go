@@ -74,6 +74,9 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 	if final, err := l.vet(spec); err != nil {
 		return outlook{reason: err.Error(), refused: final}
 	}
+	if why, final := l.book.vetoed(spec.Job); why != "" {
+		return outlook{reason: why, refused: final}
+	}
 	if err := l.book.withinLimitsNow(spec); err != nil {
 		return outlook{reason: err.Error()}
 	}

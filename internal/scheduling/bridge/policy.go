@@ -52,7 +52,7 @@ const (
 	openingsPeriod = 5 * time.Second
 	// refusalPatience is how long a part that Slurm would once have run waits for the cluster to become as it was.
 	refusalPatience = 24 * time.Hour
-	// vetoPatience is how long a plug-in must go on refusing a probe, before that counts as a Refusal.
+	// vetoPatience is how long Slurm must go on refusing a job, before that counts as a Refusal.
 	vetoPatience = 10 * time.Minute
 	// suspectLife is how long a node is avoided after a pilot has failed on it.
 	suspectLife = time.Hour

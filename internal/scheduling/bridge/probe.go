@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -24,20 +23,18 @@ type probe struct {
 	wanted bool
 	// failure is what came of the last try at submitting it.
 	failure error
-	// vetoed is since when a plug-in has refused it, or zero.
-	vetoed core.Time
+	veto    veto
 }
 
 func (p *probe) submitted(err error, now core.Time) {
-	if p.failure = err; !errors.Is(err, ErrVetoed) {
-		p.vetoed = 0
-	} else if p.vetoed = cmp.Or(p.vetoed, now); now.Sub(p.vetoed) >= vetoPatience {
+	p.failure = err
+	if p.veto.note(aboutTheJob(err), now); p.veto.lasted(vetoPatience) {
 		p.failure = Refusal(err.Error())
 	}
 }
 
 // refused reports whether Slurm will not have it, for good or for now.
-func (p *probe) refused() bool { return isRefusal(p.failure) || p.vetoed != 0 }
+func (p *probe) refused() bool { return p.veto.err != nil }
 
 // jobFor returns what Slurm is asked for a piece.
 func jobFor(spec *wire.Part, piece *tuttiv1.Piece) Submission {

@@ -47,8 +47,8 @@ var ErrTooManyJobs = errors.New("its owner is at a limit")
 // ErrNoReaper is in the error of a KeepAlive if nothing on Slurm's side would act on it.
 var ErrNoReaper = errors.New("the controller runs no reaper")
 
-// ErrVetoed is in the error of a Submit that a site's plug-in has refused. Nothing says whether that will last.
-var ErrVetoed = errors.New("a plug-in of Slurm's refuses its job")
+// ErrVetoed is in the error of a Submit that Slurm has refused, if nothing says whether that will last.
+var ErrVetoed = errors.New("Slurm refuses its job") //nolint:staticcheck // It is a name.
 
 // A Refusal is Slurm's reason for never taking a job.
 type Refusal string
@@ -166,6 +166,8 @@ type Job struct {
 	Eligible core.Time
 	// Suspended marks a Running job whose end Slurm will reckon afresh from its limit.
 	Suspended bool
+	// Requeued marks one of the bridge's that Slurm has put back in its queue, as it may after a prolog that failed.
+	Requeued bool
 	// Preemptible, unless it is zero, is from when an urgent piece would end this Running job. Grace is how long Slurm may put that off.
 	Preemptible core.Time
 	Grace       time.Duration

@@ -57,8 +57,8 @@ func (c *Client) Unreserve(label string) error {
 	if c.tell("scontrol", "update", "ReservationName="+name, "EndTime=now") == nil {
 		return nil
 	}
-	// It must begin before it can end. Its user loses it for that second, in which the job would start.
-	return c.tell("scontrol", "update", "ReservationName="+name, "Users="+root, "StartTime=now", "EndTime=now+1", "Flags+=IGNORE_JOBS")
+	// One that has yet to begin is moved into the past, where the job cannot start in it. Others had its nodes then.
+	return c.tell("scontrol", "update", "ReservationName="+name, "StartTime=now-10", "EndTime=now-5", "Flags+=IGNORE_JOBS,OVERLAP")
 }
 
 // Submit implements bridge.Slurm.
@@ -73,21 +73,14 @@ func (c *Client) Submit(s bridge.Submission) error {
 		return err
 	}
 	if s.Ticket == nil {
-		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
+		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment="+rankComment)
 		if err = c.checkAdmission(config, s.Label, cmd); err == nil {
 			_, err = c.submit(cmd)
 		}
 	} else if err = c.makePilot(&cmd, s); err == nil {
 		err = c.submitPilot(cmd)
 	}
-	if says(err, unspecified) {
-		return fmt.Errorf("%w: %w", bridge.ErrVetoed, err)
-	}
-	// Slurm checks any other limit against the job alone.
-	if !errors.Is(err, bridge.ErrTooManyJobs) && (isFinal(err) || says(err, passesLimit)) {
-		return bridge.Refusal(err.Error())
-	}
-	return err
+	return sorted(err)
 }
 
 // ownersJob returns the command that asks for what a submission does, and runs nothing.
@@ -102,7 +95,7 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd command, _ 
 		s.Size = max(s.Size, int32(config.MinNodes)) // A range may begin lower.
 	}
 	cmd = c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", minutes(s.Limit)), "--exclusive", c.memoryFor(config, s.Names, s.Memory))
-	cmd.as = owner
+	cmd.as, cmd.owner = owner, s.User
 	for _, option := range [][2]string{{"--account=", s.Account}, {"--partition=", s.Partition}, {"--qos=", s.QOS}} {
 		if option[1] != "" {
 			cmd.args = append(cmd.args, option[0]+option[1])
@@ -158,24 +151,13 @@ func slurmList(list string) string {
 	return strings.Join(others, ",")
 }
 
-// isFinal reports whether sbatch would refuse the job later too.
-func isFinal(err error) bool {
-	return says(err, "Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid",
-		"Access/permission denied")
-}
-
-// says reports whether there is an error, with any of some phrases.
-func says(err error, phrases ...string) bool {
-	return err != nil && slices.ContainsFunc(phrases, func(words string) bool { return strings.Contains(err.Error(), words) })
-}
-
 // sbatch returns the command that submits a job which does nothing.
 func (c *Client) sbatch(label string, args ...string) command {
 	args = append(args, "--parsable", "--job-name="+c.prefix+label, "--no-requeue", "--chdir=/", "--output=/dev/null")
 	if c.Partition != "" {
 		args = append(args, "--partition="+c.Partition)
 	}
-	return command{name: "sbatch", args: args, input: batchjob.EmptyScript}
+	return command{name: "sbatch", args: args, input: batchjob.EmptyScript, owner: root}
 }
 
 func (c *Client) submit(cmd command) (uint64, error) {
@@ -187,6 +169,9 @@ func (c *Client) submit(cmd command) (uint64, error) {
 	}
 	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")
 	number, err := strconv.ParseUint(id, 10, 64)
+	if err == nil {
+		err = c.checkName(number, cmd.owner)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.given = append(c.given, number)

@@ -48,8 +48,10 @@ type config struct {
 	optionalSwitches bool
 	// trees has the host lists of the topmost switches, or of the blocks.
 	trees []string
-	// noticeFields has the field that shows a notice of preemption, if Slurm gives any.
+	// noticeFields has the fields that show a notice of preemption and a requeue after a prolog, if Slurm does either.
 	noticeFields []string
+	// repeatsByStart is set if the day on which a reservation begins decides when it comes again, and not that on which it ends.
+	repeatsByStart bool
 	admission
 	accounting
 	preemption
@@ -166,6 +168,10 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if strings.TrimSuffix(all.text("PreemptType"), "preempt/none") != "" {
 		read.noticeFields = []string{"PreemptTime"}
 	}
+	if strings.Contains(all["PrologFlags"], "ForceRequeueOnFail") {
+		read.noticeFields = append(read.noticeFields, "RestartCnt")
+	}
+	read.repeatsByStart = all["SLURM_VERSION"] >= "26.11" // Both parts have two digits.
 	read.admission = readAdmission(all, partition)
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
@@ -190,6 +196,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, known)
 	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", known)
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
+	lacks(partition["ExclusiveTopo"] == "YES" || partition["Exclusive"] == "TOPO",
+		"Slurm's partition %s gives each job a whole block or switch (ExclusiveTopo), and a bridge reserves only nodes: give it a partition without that", read.partition)
 	lacks(all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1",
 		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
 	lacks(all["OverTimeLimit"] == "UNLIMITED", "with OverTimeLimit=UNLIMITED no time is safe to promise: set a number of minutes")

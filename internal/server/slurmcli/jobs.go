@@ -66,7 +66,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
 	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
 	if j.Label != "" {
-		j.First, j.QOS = r.text("BatchHost"), r.text("QOS")
+		j.First, j.QOS, j.Requeued = r.text("BatchHost"), r.text("QOS"), r.number("RestartCnt") > 0
 	}
 	if receipt := r.receipt(j.Label); receipt != nil {
 		j.Receipt, j.Pilot = receipt, readCopy(receipt.Job, r["admin_comment"])

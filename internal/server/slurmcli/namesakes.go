@@ -15,6 +15,9 @@ import (
 // namesakeField is set in the record of any other.
 const namesakeField = "namesake"
 
+// rankComment is the comment of a job that shows a priority.
+const rankComment = "Shows Tutti your priority. It never starts."
+
 // scriptsTime is how long one scan goes on asking for scripts.
 const scriptsTime = 500 * time.Millisecond
 
@@ -33,9 +36,9 @@ func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 	isPulse := func(r record) bool { return c.labelOfJob(r) == bridge.Pulse }
 	pulses := slices.DeleteFunc(slices.Clone(jobs), func(r record) bool { return !isPulse(r) })
 	for _, r := range append(pulses, slices.DeleteFunc(slices.Clone(jobs), isPulse)...) {
-		// A receipt's comment says more than its folder, and a piece whose receipt is missed gets a false verdict.
+		// A comment says more than a folder. A piece whose receipt is missed gets a false verdict, and a rank job would be submitted again.
 		label := c.labelOfJob(r)
-		moved := r[folderField] != "/" && r.receipt(label) == nil
+		moved := r[folderField] != "/" && r.receipt(label) == nil && r["Comment"] != rankComment
 		if label == "" || !moved && (label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver)) {
 			continue
 		}

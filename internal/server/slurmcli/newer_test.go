@@ -85,7 +85,7 @@ func TestADailyReservationKeepsItsHourWhenTheClocksChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	noon := core.Time(time.Date(2027, time.March, 27, 12, 0, 0, 0, zone).UnixNano())
-	all := record{"Flags": "DAILY"}.repeats(bridge.Reservation{From: noon, Until: noon.Add(2 * time.Hour)}, zone)
+	all := record{"Flags": "DAILY"}.repeats(bridge.Reservation{From: noon, Until: noon.Add(2 * time.Hour)}, zone, false)
 	winter := all[len(all)-1]
 	winter.From, winter.Until = winter.Later(240 * winter.Every)
 	for _, r := range append(all, winter) {

@@ -33,8 +33,7 @@ func (c *Client) beat(config *config, pulse *bridge.Job, deadline string) (err e
 
 // noteRootsFate has the bridge do without root's jobs, once the controller has refused one for whatever reason.
 func (c *Client) noteRootsFate(err error) {
-	unanswered := says(err, "Unable to contact", "timed out", "temporarily", "Zero Bytes", "standby", "onnection")
-	if says(err, "submission failed", passesLimit) && !unanswered {
+	if isRefused(err) {
 		c.refusesRoot.Store(true)
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -245,7 +245,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
+	found := &leftovers{reservations: c.readReservations(output, nil, false), ends: map[receiptKey]string{}}
 	fields := append([]string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
 	records, err := c.list("squeue", append(fields, folderField), "--all", "--states=all")
 	c.markNamesakes(records, nil)

@@ -13,7 +13,7 @@ import (
 // lookAhead is how far Slurm looks for the repeats of a reservation.
 const lookAhead = 7 * units.Day
 
-func (c *Client) readReservations(output string, places map[string]int32) (all []bridge.Reservation) {
+func (c *Client) readReservations(output string, places map[string]int32, byStart bool) (all []bridge.Reservation) {
 	for line := range strings.Lines(output) {
 		r := pairs(line)
 		one := bridge.Reservation{
@@ -27,13 +27,13 @@ func (c *Client) readReservations(output string, places map[string]int32) (all [
 			one.Until = core.Never
 		}
 		// Slurm does not tell its time zone, which is taken to be the bridge's.
-		all = append(all, r.repeats(one, time.Local)...)
+		all = append(all, r.repeats(one, time.Local, byStart)...)
 	}
 	return all
 }
 
 // repeats returns a reservation, and each time that it comes again until a week is covered.
-func (r record) repeats(first bridge.Reservation, zone *time.Location) []bridge.Reservation {
+func (r record) repeats(first bridge.Reservation, zone *time.Location, byStart bool) []bridge.Reservation {
 	first.Zone = zone
 	all, pause := []bridge.Reservation{first}, time.Second
 	if r.cycle() == 0 {
@@ -42,7 +42,11 @@ func (r record) repeats(first bridge.Reservation, zone *time.Location) []bridge.
 	offsets := []time.Duration{0}
 	var by time.Duration
 	for last := first; by < lookAhead; {
-		by += r.period(time.Unix(0, int64(last.Until)).In(zone).Weekday())
+		day := last.Until
+		if byStart {
+			day = last.From
+		}
+		by += r.period(time.Unix(0, int64(day)).In(zone).Weekday())
 		next := bridge.Reservation{Nodes: first.Nodes, Zone: zone}
 		next.From, next.Until = first.Later(by)
 		all, offsets, pause, last = append(all, next), append(offsets, by), max(pause, next.From.Sub(last.Until)), next
@@ -64,7 +68,7 @@ func (r record) cycle() time.Duration {
 	return r.period(time.Monday)
 }
 
-// period returns how far Slurm moves a reservation when it ends on some day, or zero.
+// period returns how far Slurm moves a reservation on from some day, or zero.
 func (r record) period(day time.Weekday) time.Duration {
 	switch {
 	case r.hasFlag("HOURLY"):

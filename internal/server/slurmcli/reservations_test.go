@@ -21,7 +21,7 @@ func TestReservationsAreForeseenAsSlurmMovesThem(t *testing.T) {
 	} {
 		line := fmt.Sprintf("ReservationName=r StartTime=%d EndTime=%d Nodes=n1 Flags=SPEC_NODES,%s", start.Unix(), start.Add(10*time.Hour).Unix(), flag)
 		var got string
-		for _, r := range (&Client{}).readReservations(line, map[string]int32{"n1": 0}) {
+		for _, r := range (&Client{}).readReservations(line, map[string]int32{"n1": 0}, false) {
 			got += time.Unix(0, int64(r.From)).Format("Mon ")
 			if r.Every != 0 {
 				got += fmt.Sprintf("(each %vh) ", r.Every.Hours())
@@ -34,6 +34,18 @@ func TestReservationsAreForeseenAsSlurmMovesThem(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s gives %q, want %q", flag, got, want)
+		}
+	}
+}
+
+func TestAnOvernightReservationComesAgainAsItsVersionOfSlurmHasIt(t *testing.T) {
+	thursday := time.Date(2027, time.January, 7, 22, 0, 0, 0, time.Local)
+	line := fmt.Sprintf("ReservationName=r StartTime=%d EndTime=%d Nodes=n1 Flags=WEEKDAY", thursday.Unix(), thursday.Add(8*time.Hour).Unix())
+	for version, want := range map[string]time.Weekday{"22.05.8": time.Sunday, "26.05.5": time.Sunday, "26.11.2": time.Friday, "27.05.0": time.Friday} {
+		c := &Client{}
+		all := c.readReservations(line, map[string]int32{"n1": 0}, parse(c, "SLURM_VERSION = "+version, usualPartition).repeatsByStart)
+		if got := time.Unix(0, int64(all[1].From)).Weekday(); got != want {
+			t.Errorf("on %s it next begins on %s, want %s", version, got, want)
 		}
 	}
 }

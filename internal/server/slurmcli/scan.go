@@ -91,7 +91,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 			s.Jobs = append(s.Jobs, j)
 		}
 	}
-	s.Reservations = c.readReservations(reservations, places)
+	s.Reservations = c.readReservations(reservations, places, config.repeatsByStart)
 	return s, c.addLimits(s, config)
 }
 

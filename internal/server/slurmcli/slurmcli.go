@@ -34,8 +34,8 @@ var namedLimit = regexp.MustCompile(`error: (\w+)\n.*Job violates accounting/QOS
 // passesLimit goes before the name of that limit in an error.
 const passesLimit = "the job would pass "
 
-// unspecified ends sbatch's last line if a job_submit plug-in has refused a job. Its own words come before that.
-const unspecified = "submission failed: Unspecified error"
+// submissionFailed begins sbatch's last line if the controller has not taken a job. A plug-in's own words come before that.
+const submissionFailed = "Batch job submission failed"
 
 // A Client is one cluster's bridge.Slurm.
 type Client struct {
@@ -83,6 +83,8 @@ type command struct {
 	// as is who runs it, unless it is nil.
 	as    *syscall.Credential
 	input string
+	// owner is the name of the user whose job it submits.
+	owner string
 	// timeout replaces the usual one, unless it is zero.
 	timeout time.Duration
 }
@@ -122,10 +124,12 @@ func (c *Client) run(cmd command) (string, error) {
 	cause := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: ")
 	if limit := namedLimit.FindStringSubmatch(complaint.String()); limit != nil {
 		cause = passesLimit + limit[1]
-	} else if strings.HasSuffix(cause, unspecified) && len(lines) > 1 {
+	} else if strings.HasPrefix(cause, submissionFailed) && len(lines) > 1 {
 		cause += ": " + strings.TrimPrefix(lines[len(lines)-2], cmd.name+": error: ")
 	}
-	return "", fmt.Errorf("%s: %.300s", cmd.name, strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
+	answered := ctx.Err() == nil && cause != "" && process.ProcessState != nil && process.ProcessState.Exited()
+	cause = fmt.Sprintf("%.300s", strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
+	return "", failure{cmd.name, cause, answered}
 }
 
 func (c *Client) ask(name string, args ...string) (string, error) {

@@ -1,0 +1,44 @@
+package slurmcli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tutti/internal/scheduling/bridge"
+)
+
+func TestEveryFailureOfSbatchIsARefusalButForTheControllersOwn(t *testing.T) {
+	const failed = "sbatch: error: Batch job submission failed: "
+	c := canned(t, "", "", "")
+	for complaint, want := range map[string]string{
+		failed + "Invalid account or account/partition combination specified":         "final",
+		failed + "Requested topology configuration is not available":                  "final",
+		"sbatch: error: ask the desk\n" + failed + "Unspecified error":                "veto",
+		"sbatch: error: ask the desk\n" + failed + "Node count specification invalid": "veto",
+		failed + "Words of a later version":                                           "veto",
+		"sbatch: error: cli_filter plugin terminated with error":                      "veto",
+		failed + "Unable to contact slurm controller (connect failure)":               "fault",
+		failed + "Socket timed out on send/recv operation":                            "fault",
+		failed + "I/O error writing script/environment to file":                       "fault",
+		failed + "Protocol authentication error":                                      "fault",
+		"sbatch: error: Slurm job queue full, sleeping and retrying":                  "fault",
+		"": "fault",
+	} {
+		if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte("#!/bin/sh\necho '"+complaint+"' >&2\nexit 1\n"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		_, err := c.submit(c.sbatch("rank"))
+		err, got := sorted(err), "fault"
+		if _, final := errors.AsType[bridge.Refusal](err); final {
+			got = "final"
+		} else if errors.Is(err, bridge.ErrVetoed) {
+			got = "veto"
+		}
+		if got != want || strings.Contains(complaint, "desk") != strings.Contains(err.Error(), "desk") {
+			t.Errorf("%q is a %s, want a %s: %v", complaint, got, want, err)
+		}
+	}
+}
