@@ -132,7 +132,7 @@ var bugs = []bug{
 	{"on Slurm: a pulse has no sponsor", "scheduling/bridge/errands.go", "if jobs == nil {", "if true {"},
 	{"on Slurm: every node is in every partition", "scheduling/bridge/partition.go", "return s.Members == nil ||", "return true ||"},
 	{"services: a script begins before its needs are met", "scheduling/parent/cues.go", "&& w.awaited(runs, piece) == nil:", ":"},
-	{"services: they are stopped too soon", "scheduling/parent/cues.go", "case done && w.spec.Pieces[piece].Service", "case w.spec.Pieces[piece].Service"},
+	{"services: they are stopped too soon", "scheduling/parent/cues.go", "slices.Contains(due, int32(piece))", "!slices.Contains(due, -1)"},
 	{"services: an agent that returns gets no cue", "scheduling/fleet/inventory.go", "f.sendCues(s)", ""},
 	{"services: a late loss counts", "scheduling/parent/services.go", "return jobspec.Cause(last, v.end()) == 0", "return false"},
 	{"services: a cancelled piece stops the rest", "scheduling/parent/verdict.go", " && !wasCancelled(v.run)", ""},

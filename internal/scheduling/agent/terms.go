@@ -61,6 +61,16 @@ func KillTime(order *wire.StartShare, state *wire.ShareState, fence Fence, stopp
 	return min(end, max(stopped, leased).Add(core.KillGrace))
 }
 
+// TerminateBy returns the latest time for the SIGTERM of a share that was stopped at one time, with the outcome in its
+// state, and is killed at another. One that other pieces need leaves them most of that grace in which to save to it.
+func TerminateBy(order *wire.StartShare, state *wire.ShareState, stopped, killed core.Time) core.Time {
+	depth := order.Task.GetStopOrder()
+	if depth <= 0 || !jobspec.Foreseen(state.Outcome) || !state.Ran || order.Task.Waits && !state.Begun {
+		return stopped
+	}
+	return killed.Add(-min(core.KillGrace, killed.Sub(stopped)/4) / time.Duration(depth))
+}
+
 // Cutoff returns when a share that has not ended must be stopped, and why. No limit ends a frozen one,
 // and one that was not given its frozen time back is cut short.
 func Cutoff(order *wire.StartShare, started core.Time, state *wire.ShareState, fence Fence) (core.Time, wire.Outcome) {

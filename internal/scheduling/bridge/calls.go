@@ -159,8 +159,8 @@ func (p *piece) passOrders() {
 			p.answer(&wire.PilotOrders{Dismissed: true, Receipt: row.Phase == going && !p.settled() && j != nil && j.State == Completing})
 		}
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
-		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
-			p.answer(&wire.PilotOrders{Kill: kill})
+		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED || p.task().StopOrder > 0 && !p.latest.Terminated && !p.defersSigterm() {
+			p.answer(&wire.PilotOrders{Kill: kill, Deferred: p.defersSigterm()})
 		} else if p.latest.Share.GetRan() && p.newSignals() != nil {
 			p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 		}

@@ -16,6 +16,7 @@ func (b *book) Cues(m *wire.Cues) {
 		return
 	}
 	for _, p := range h.pieces {
+		p.unneeded = p.unneeded || jobspec.Dismissal(m, p.row.Status.Piece) != wire.Outcome_OUTCOME_UNSPECIFIED
 		if status := p.row.Status; cmp.Or(status.Outcome, p.kill()) == wire.Outcome_OUTCOME_UNSPECIFIED {
 			status.Dismissed = jobspec.Dismissal(m, status.Piece)
 			status.Waiting = status.Waiting && (status.Dismissed != 0 || !slices.Contains(m.Begin, status.Piece))
@@ -27,6 +28,11 @@ func (b *book) Cues(m *wire.Cues) {
 
 // kill returns the outcome with which the parent has had the piece stopped, if it has.
 func (p *piece) kill() wire.Outcome { return cmp.Or(p.row.Status.Dismissed, p.hold.row.Kill) }
+
+// defersSigterm reports whether the piece may be needed by others that are being stopped with it.
+func (p *piece) defersSigterm() bool {
+	return p.task().StopOrder > 0 && !p.unneeded && p.row.Status.Dismissed == wire.Outcome_OUTCOME_UNSPECIFIED
+}
 
 // lacksCue reports whether the pilot's script may begin, and it has not been told.
 func (p *piece) lacksCue() bool { return p.task().Waits && !p.row.Status.Waiting && !p.latest.Cued }

@@ -37,6 +37,8 @@ type piece struct {
 	scansBefore uint64
 	// waiting is that call, until it is answered.
 	waiting *core.Call
+	// unneeded is set once the parent has had it stopped by itself, or in its turn. Each session repeats that.
+	unneeded bool
 	// visits wait for the next answer.
 	visits []*wire.Visit
 	// offset is the least by which the pilot's clock is ahead of site time.

@@ -11,10 +11,17 @@ import (
 // Cue obeys those of a workflow's cues that concern a run. Repeating it changes nothing.
 func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 	r := f.runs[id]
-	if r == nil || !r.Going || r.decided() {
+	outcome := jobspec.Dismissal(cues, id.Piece)
+	switch {
+	case r == nil || !r.Going:
 		return
-	}
-	if outcome := jobspec.Dismissal(cues, id.Piece); outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+	case r.decided():
+		if outcome != wire.Outcome_OUTCOME_UNSPECIFIED && r.defersSigterm() {
+			r.unneeded = true
+			f.forShares(r, urgent, f.sendStop)
+		}
+		return
+	case outcome != wire.Outcome_OUTCOME_UNSPECIFIED:
 		f.revise(r).Dismissed = outcome
 		f.Kill(id, outcome)
 		return
@@ -29,6 +36,19 @@ func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 	if r.script.GetHetjob() && id.Piece == 0 && len(cues.Cancel) > len(r.cancelled) {
 		r.cancelled = cues.Cancel
 		f.forShares(r, urgent, f.sendCues)
+	}
+}
+
+// defersSigterm reports whether the run may be needed by pieces that are being stopped with it.
+func (r *Run) defersSigterm() bool {
+	return r.row.Task.StopOrder > 0 && !r.unneeded && r.Status.Dismissed == wire.Outcome_OUTCOME_UNSPECIFIED
+}
+
+// sendStop is for a share of a run that has been decided.
+func (f *Fleet) sendStop(s *share) {
+	if !s.row.Kept {
+		order := &wire.KillShare{Share: s.row.Id, Outcome: s.run.killedAs(), Deferred: s.run.defersSigterm() && !s.hasLeft()}
+		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 	}
 }
 

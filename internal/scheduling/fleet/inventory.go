@@ -102,7 +102,7 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 	}
 	switch r := s.run; {
 	case r.decided():
-		f.sendKill(s.agent, s.row.Id, r.killedAs())
+		f.sendStop(s)
 		f.sendSignals(s)
 	case s.hasLeft():
 		f.stopIfLeft(s)

@@ -90,6 +90,8 @@ type Run struct {
 	stale bool
 	// cancelled is what a hetjob's script is told of its other pieces. The parent repeats it to a new leader.
 	cancelled []int32
+	// unneeded is set once the pieces that are stopped before it have ended. The parent repeats that too.
+	unneeded bool
 }
 
 // FalseStarts is its job's count as the attempt began.

@@ -189,11 +189,7 @@ func (r *Run) killedAs() wire.Outcome { return r.ifStarted(r.row.Stop.Outcome) }
 func (f *Fleet) stopShares(r *Run) {
 	r.Ready, r.decidedAt = r.Going, f.env.Now()
 	f.callOff(r)
-	f.forShares(r, urgent, func(s *share) {
-		if !s.row.Kept {
-			f.sendKill(s.agent, s.row.Id, r.killedAs())
-		}
-	})
+	f.forShares(r, urgent, f.sendStop)
 	if r.row.Scripted && r.size() > 0 || slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
 		f.reviewSoon(r)
 	}

@@ -16,12 +16,17 @@ func Grace(task *wire.Task, outcome wire.Outcome, ordered bool) time.Duration {
 	if task == nil || task.Grace == nil {
 		return core.KillGrace
 	}
-	foreseen := outcome == wire.Outcome_OUTCOME_TIMEOUT || outcome == wire.Outcome_OUTCOME_CANCELLED ||
-		outcome == wire.Outcome_OUTCOME_REQUEUED || outcome == wire.Outcome_OUTCOME_PREEMPTED || outcome == wire.Outcome_OUTCOME_COMPLETED && ordered
+	foreseen := Foreseen(outcome) || outcome == wire.Outcome_OUTCOME_COMPLETED && ordered
 	if foreseen {
 		return time.Duration(*task.Grace)
 	}
 	return min(time.Duration(*task.Grace), core.KillGrace)
+}
+
+// Foreseen reports whether an outcome stops work that is sound, and may have something to save.
+func Foreseen(outcome wire.Outcome) bool {
+	return outcome == wire.Outcome_OUTCOME_TIMEOUT || outcome == wire.Outcome_OUTCOME_CANCELLED ||
+		outcome == wire.Outcome_OUTCOME_REQUEUED || outcome == wire.Outcome_OUTCOME_PREEMPTED
 }
 
 // ExtraGrace returns how much of a grace is beyond the usual one, for which everything allows.

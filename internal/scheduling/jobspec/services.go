@@ -67,6 +67,7 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 	if task.Script == nil {
 		return
 	}
+	task.StopOrder = StopOrderOf(spec.Pieces).depth(task.Piece)
 	task.Feeds = task.Abroad && (!task.Service || task.Waits) &&
 		slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other != piece && other.Service })
 	named := slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other.Name != "" })

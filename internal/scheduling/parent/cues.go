@@ -25,13 +25,13 @@ func (r *runner) sendCues(w *workflow, runs []*wire.RunStatus) {
 	if reason := cmp.Or(w.describeWait(runs), w.row.Reason); reason != w.summary.Reason {
 		r.show(w, core.Time(w.row.ShownStart), reason)
 	}
-	done := w.workHasEnded(runs)
+	done, due := w.workHasEnded(runs), jobspec.StopOrderOf(w.spec.Pieces).Due(endedAmong(runs))
 	for _, pt := range w.parts {
 		cues := &wire.Cues{Job: w.id, Attempt: w.row.Attempt, Cancel: w.row.Cancelled}
 		var again bool
 		for _, piece := range pt.pieces {
 			switch {
-			case done && w.spec.Pieces[piece].Service && every(jobspec.NeededBy(w.spec.Pieces, piece), func(i int) bool { return hasEnded(runs[i]) }):
+			case w.spec.Pieces[piece].Service && slices.Contains(due, int32(piece)):
 				cues.Finish = append(cues.Finish, int32(piece))
 			case !done && awaitsCue(runs[piece]) && w.awaited(runs, piece) == nil:
 				again = again || runs[piece].Changes.GetWaitsAgain() && runs[piece].Outcome == wire.Outcome_OUTCOME_UNSPECIFIED

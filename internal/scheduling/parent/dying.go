@@ -36,6 +36,7 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 			d.GoneBy = max(d.GoneBy, int64(r.env.Now().Add(core.LinkLease))+pt.wire.Limit+pt.wire.Grace)
 		}
 	}
+	r.keepStopOrder(w, r.dying[w.id])
 	r.namesakes.set(job.User, w.asked.Name, w.id, job.Ticket.GetArray() == 0)
 	r.env.Put(core.NumberKey(dyingTable, w.id), r.dying[w.id])
 }

@@ -107,6 +107,7 @@ func (r *runner) stepStopping(w *workflow) {
 	if !w.every((*part).ended) {
 		r.tellOfPartners(w)
 		r.releaseParts(w, partnersOutcome(w.row.Culprit))
+		r.stopInOrder(w)
 		r.abandonIfHopeless(w)
 		return
 	}

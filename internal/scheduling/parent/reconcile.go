@@ -30,9 +30,11 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 		case w != nil && w.row.Attempt == report.Attempt:
 			current[report.Job] = report
 		case report.Phase == wire.Phase_PHASE_ENDED:
+			p.running.followStopOrder(l, report, false)
 			p.running.closeAttempt(l, report)
 		default:
 			p.sendRelease(l, report.Job, report.Attempt, p.running.pastOutcome(report))
+			p.running.followStopOrder(l, report, true)
 		}
 	}
 	// The news may be old, and calls are answered from now on, so these cannot wait.

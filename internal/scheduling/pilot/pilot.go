@@ -116,7 +116,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 		p.dismissed, p.receipt.asked = true, orders.Receipt
 		p.Stop(wire.Outcome_OUTCOME_KILLED_ALONE)
 	case orders.Kill != wire.Outcome_OUTCOME_UNSPECIFIED:
-		p.Stop(orders.Kill)
+		p.stop(orders.Kill, orders.Deferred)
 	case orders.Start != nil && p.next.Lease == 0:
 		start := orders.Start
 		start.Share, start.Nodes, start.Fence, p.affirmed = share, p.arm.Nodes, int64(p.answered.Add(FenceTime)), p.answered
@@ -150,10 +150,12 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 }
 
 // Stop ends the piece, or keeps it from starting. Advance must follow.
-func (p *Pilot) Stop(outcome wire.Outcome) {
-	if p.next.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
-		p.next.Kill, p.due = outcome, 0
-		p.order(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: outcome}}})
+func (p *Pilot) Stop(outcome wire.Outcome) { p.stop(outcome, false) }
+
+func (p *Pilot) stop(outcome wire.Outcome, deferred bool) {
+	if w := p.next; w.Kill == wire.Outcome_OUTCOME_UNSPECIFIED || !w.Terminated && !deferred {
+		w.Kill, w.Terminated, p.due = cmp.Or(w.Kill, outcome), !deferred, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: w.Kill, Deferred: deferred}}})
 	}
 }
 
@@ -188,7 +190,7 @@ func (p *Pilot) Advance() core.Time {
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord), Places: w.Places,
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
-			Cued: w.Cued, Staging: w.Staging,
+			Cued: w.Cued, Terminated: w.Terminated, Staging: w.Staging,
 		})
 	}
 	p.enquire()
