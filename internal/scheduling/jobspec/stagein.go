@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/text/units"
 )
 
@@ -62,4 +63,9 @@ func longestStageIn(pieces []*tuttiv1.Piece) (longest time.Duration) {
 		longest = max(longest, core.DurationOf(piece.PrepareLimit), longestStageIn(piece.Or))
 	}
 	return longest
+}
+
+// StagesIn reports whether an order runs a prepare command. That comes before the job's nodes have met.
+func StagesIn(order *wire.StartShare) bool {
+	return order.Task.PrepareLimit > 0 && order.Setting.GetMeeting() == nil
 }

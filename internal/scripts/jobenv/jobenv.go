@@ -42,7 +42,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		"TUTTI_CLUSTER=" + setting.GetCluster(),
 		"TUTTI_NODES=" + ownNodes(order),
 	}
-	if !StagesIn(order) {
+	if !jobspec.StagesIn(order) {
 		own = append(own,
 			fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
 			"TUTTI_LEADS="+strings.Join(setting.GetMeeting().GetLeads(), ","),

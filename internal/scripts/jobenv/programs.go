@@ -44,11 +44,6 @@ func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
 	return slices.Concat(env, ofArray(task))
 }
 
-// StagesIn reports whether an order runs a prepare command. That comes before the job's nodes have met.
-func StagesIn(order *wire.StartShare) bool {
-	return order.Task.PrepareLimit > 0 && order.Setting.GetMeeting() == nil
-}
-
 // OfStageIn returns Slurm's variables for a prepare command: those of its script that are known before the start, as of its own node.
 func OfStageIn(order *wire.StartShare, node string, owner *user.User) []string {
 	order, owner = proto.CloneOf(order), cmp.Or(owner, &user.User{Username: order.Task.User})

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 )
 
 func TestAnEpilogWaitsUntilItsRecordCanBeWritten(t *testing.T) {
@@ -72,7 +73,7 @@ func TestAStageInThatFailsAfterAFreezeIsNotBlamed(t *testing.T) {
 	chore := &wire.Chore{Kind: wire.Chore_KIND_STAGE, Job: job, Limit: job.Task.PrepareLimit, Fence: int64(Now().Add(6 * time.Second))}
 	fences := make(chan int64, 1)
 	time.AfterFunc(12*time.Second, func() { fences <- int64(Now().Add(time.Minute)) })
-	if trouble := new(Scripts).runStageIn(t.Context(), t.TempDir(), chore, stageOrder(chore, nil), fences); !jobspec.Lost(chore.End.Outcome) {
+	if trouble := new(Scripts).runStageIn(t.Context(), t.TempDir(), chore, watch.StageOrder(chore, nil, Now()), fences); !jobspec.Lost(chore.End.Outcome) {
 		t.Errorf("it is blamed: %s", trouble)
 	}
 }

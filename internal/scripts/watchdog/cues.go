@@ -61,19 +61,17 @@ func (w *watchdog) openWait() (end *os.File, err error) {
 			<-w.wait.asked
 		}
 		meeting := presentMeeting(w.order, w.folder, w.memory)
-		w.events <- func() { w.wait.cue = meeting }
+		w.events <- func() {
+			w.wait.cue = meeting
+			w.rules.Cue()
+		}
 	}()
 	return end, err
 }
 
-// letGo reports whether the script has begun, and has it begin if that is due.
-func (w *watchdog) letGo() bool {
-	if w.wait.cue != nil && !w.state.Begun {
-		go protodelim.MarshalTo(w.wait.pipe, w.wait.cue) //nolint:errcheck // A launcher that has died is about to be reaped.
-		w.state.Begun, w.state.BegunAt = true, int64(Now())
-		w.recorder.publish(w.report)
-	}
-	return w.state.Begun || !w.order.Task.Waits
+// Begin implements watch.Processes.
+func (w *watchdog) Begin() {
+	go protodelim.MarshalTo(w.wait.pipe, w.wait.cue) //nolint:errcheck // A launcher that has died is about to be reaped.
 }
 
 // presentMeeting returns an order's, with the leads and ports of the pieces that have moved. A tunnel's end does not move.

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -39,7 +40,7 @@ func (w *watchdog) watchRoutes() {
 	if w.order.Task.Script == nil {
 		return
 	}
-	if first := w.state.Endpoint; hasOtherShares(w.order) && !w.inSlurmJob() {
+	if first := w.state.Endpoint; watch.HasOtherShares(w.order) && !watch.InSlurmJob(w.order) {
 		go w.routes.nodes.Watch(context.Background())
 		go w.followLayout(func() bool {
 			roster := findRoster(w.folder, w.memory)
@@ -72,7 +73,7 @@ func (w *watchdog) followLayout(do func() bool) {
 
 // nearPieces returns the other pieces whose scripts a script may reach directly.
 func nearPieces(order *wire.StartShare) (near []int32) {
-	if standsBy(order) || jobenv.StagesIn(order) || !jobenv.HasPartnerScripts(order) {
+	if standsBy(order) || jobspec.StagesIn(order) || !jobenv.HasPartnerScripts(order) {
 		return nil
 	}
 	for piece := range int32(len(order.Setting.GetMeeting().GetLeads())) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 )
 
 func TestAnExitDuringAPauseIsNotDatedBeforeItsCause(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnExitDuringAPauseIsNotDatedBeforeItsCause(t *testing.T) {
 	script, watchdog := r.pids(1)[0], r.watchdogPid()
 	r.send(syscall.SIGSTOP, watchdog)
 	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
-	time.Sleep(stalledFor + time.Second)
+	time.Sleep(watch.StalledFor + time.Second)
 	cause := int64(Now())
 	if err := os.WriteFile(r.work+"/end", nil, 0o600); err != nil {
 		t.Error(err)

@@ -42,16 +42,13 @@ func (w *watchdog) admit(conn *net.UnixConn, mark string) {
 // startVisit looks again after the start, since nothing is reaped once the script's last process has gone.
 // The supervisor runs nothing before its visitor is admitted.
 func (w *watchdog) startVisit(file *os.File, mark string) bool {
-	running := func() bool {
-		return w.state.Ran && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && w.state.FrozenAt == 0 && !w.hasExited()
-	}
 	cmd := step.Self("watchdog", string(w.folder), visitWord)
 	cmd.Stdin, cmd.Stdout, cmd.Env, cmd.SysProcAttr = file, file, []string{mark}, &syscall.SysProcAttr{Setpgid: true}
-	if !running() || cmd.Start() != nil {
+	if !w.rules.Running() || cmd.Start() != nil {
 		return false
 	}
 	_ = cmd.Process.Release() // The reaper waits for it.
-	return running()
+	return w.rules.Running()
 }
 
 // superviseVisit joins the job as its script did, and is then a step's supervisor.

@@ -15,8 +15,8 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/step"
 )
 
@@ -42,7 +42,7 @@ type handle struct {
 	heard   *rows.WatchdogReport // the last that was read from the watchdog's memory
 
 	mu      sync.Mutex
-	request request
+	request watch.Request
 	asked   chan struct{} // holds a token when request has changed
 }
 
@@ -55,7 +55,7 @@ func (s *Scripts) newHandle(f folder, spec *rows.WatchdogSpec) *handle {
 // start hands the endpoint and the claim to a port, which may each be nil, to a new watchdog.
 func (w *handle) start(endpoint, claim *os.File) {
 	if err := w.spawn(endpoint, claim); err != nil {
-		state := setback("the agent could not start a watchdog: " + err.Error())
+		state := watch.Setback("the agent could not start a watchdog: " + err.Error())
 		state.Share, state.Phase, state.Ended = w.spec.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
 		w.scripts.blameMachine(state)
@@ -68,11 +68,6 @@ func (w *handle) start(endpoint, claim *os.File) {
 // failure describes a script that cannot be started as its owner has asked, with a shell's exit code for that.
 func failure(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
-}
-
-// setback describes a launch that went wrong, and that may go right at another try.
-func setback(detail string) *wire.ShareState {
-	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
 func (w *handle) spawn(endpoint, claim *os.File) error {
@@ -101,9 +96,9 @@ func (w *handle) spawn(endpoint, claim *os.File) error {
 	return nil
 }
 
-func (w *handle) ask(more request) {
+func (w *handle) ask(more watch.Request) {
 	w.mu.Lock()
-	w.request = w.request.with(more)
+	w.request = w.request.With(more)
 	w.mu.Unlock()
 	nudge(w.asked)
 }
@@ -152,7 +147,7 @@ func (w *handle) follow() {
 				w.mu.Lock()
 				latest := w.request
 				w.mu.Unlock()
-				_ = latest.write(requests) // It fails only once the watchdog is gone.
+				_ = writeRequest(requests, latest) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:
@@ -190,7 +185,7 @@ func (w *handle) passOn() bool {
 		return false
 	}
 	if report.Calling {
-		foretell(report.State)
+		watch.Foretell(report.State)
 	}
 	w.noteLife(report.State)
 	return true
@@ -218,21 +213,9 @@ func (w *handle) latest() *rows.WatchdogReport {
 
 func (w *handle) read() *rows.WatchdogReport {
 	report := w.latest()
-	if state := report.State; w.spec.Boot != w.scripts.boot {
-		// Its times and process numbers mean nothing now, but a run is charged by its length.
-		if state.Phase != wire.ShareState_PHASE_ENDED {
-			setEnd(state, w.folder.lastHeartbeat())
-		}
-		now, length := int64(Now()), int64(0)
-		if state.Ran {
-			length = state.Ended - state.Started
-		}
-		if state.Stopped != 0 {
-			state.Stopped += now - state.Ended
-		}
-		shift := now - length - state.Started
-		state.BegunAt, state.ReadyAt = state.BegunAt+shift, state.ReadyAt+shift
-		report.Pid, state.Started, state.Ended, state.Rebooted = 0, now-length, now, true
+	if w.spec.Boot != w.scripts.boot {
+		watch.Reboot(report.State, w.folder.lastHeartbeat(), Now())
+		report.Pid = 0
 	}
 	return report
 }
@@ -242,12 +225,6 @@ func (w *handle) died() bool {
 	report := w.read()
 	p, err := statOf(int(report.Pid))
 	return w.spec.Boot != w.scripts.boot || report.Pid != 0 && (err != nil || p.dead() || p.start != report.PidStart)
-}
-
-// setEnd gives an end to a script whose watchdog recorded none.
-func setEnd(state *wire.ShareState, at core.Time) {
-	state.Ended = max(state.Started, state.Stopped, int64(at))
-	agent.Unfreeze(state, core.Time(state.Ended))
 }
 
 // conclude posts the end of a script, which is a failure of its node if the watchdog went without a word of it.
@@ -261,23 +238,17 @@ func (w *handle) conclude() {
 	state := report.State
 	w.callRollFor(report)
 	if state.Phase != wire.ShareState_PHASE_ENDED {
-		// Its script may have missed it at any time since its last sign of life.
-		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
+		died := cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery))
 		killOrphans(w.folder, w.spec, report)
 		endLogins(w.spec.Order, report.PidStart, func() bool { return false })
 		state.Unfit = w.scripts.doubtEmpty(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
-			setEnd(state, w.folder.diedAt())
+			watch.SetEnd(state, w.folder.diedAt())
 		} else {
-			died = state.Ended
+			died = core.Time(state.Ended)
 		}
-		state.Phase, state.Inferred = wire.ShareState_PHASE_ENDED, true
-		// A death during the grace changes nothing.
-		if !state.Ran || state.Stopped == 0 {
-			state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
-			state.Stopped, state.Killed = min(max(died, state.Started), state.Ended), false
-		}
+		watch.Infer(state, died)
 		_ = w.folder.write(reportFile, report, false) // If it is lost, the next agent concludes the same.
 	}
 	if stop := (&wire.ShareState{}); state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, stop) == nil {

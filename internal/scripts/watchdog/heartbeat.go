@@ -10,7 +10,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/watch"
 )
 
 // A watchdog that is killed, or dies with its machine, records no end. So it keeps writing the
@@ -19,8 +19,6 @@ const (
 	heartbeatFile = "pulse"
 	// heartbeatEvery is the longest between two, with time to spare. A watchdog beats after each nap.
 	heartbeatEvery = time.Second
-	// stalledFor is how long a watchdog must have done nothing to count as held up.
-	stalledFor = 3 * time.Second
 )
 
 // A heartbeat is the watchdog's side. If its file cannot be written, the script is only charged less exactly.
@@ -67,13 +65,12 @@ func (w *handle) noteLife(state *wire.ShareState) time.Duration {
 	return longestNap
 }
 
-// stallsAt returns when the watchdog is said to have stalled, with no further sign of life. That
-// is soon only for a script's own, and one with a record of version 1 beats too seldom for it.
+// stallsAt returns when the watchdog is said to have stalled. One with a record of version 1 beats seldom.
 func (w *handle) stallsAt() core.Time {
-	if standsBy(w.spec.Order) || w.spec.Version == 1 {
-		return w.sign.Add(stalledFor)
+	if w.spec.Version == 1 {
+		return w.sign.Add(watch.StalledFor)
 	}
-	return w.sign.Add(agent.StallTold)
+	return watch.StallsAt(w.spec.Order, w.sign)
 }
 
 // restate posts a new state, or else the last again if the watchdog has stalled or woken since.

@@ -17,6 +17,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 )
 
@@ -49,7 +50,7 @@ func launch(spec *rows.WatchdogSpec) error {
 	word := failure(err.Error())
 	switch {
 	case errors.Is(err, errUnsaved), errors.Is(err, errNoGroup):
-		word = setback(err.Error())
+		word = watch.Setback(err.Error())
 	case errors.Is(err, errTooLate):
 		// An error would be printed in the job's output, which may by now be a later attempt's.
 		word.Outcome, err = wire.Outcome_OUTCOME_NOT_STARTED, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -15,7 +16,7 @@ import (
 // endLogins follows the end of a share whose watchdog began at a time, in clock ticks. It stops what the job's
 // other nodes have started here by ssh. A machine that has slices, or is reached on loopback, may have more of the job.
 func endLogins(order *wire.StartShare, since uint64, inGrace func() bool) {
-	if !standsBy(order) && !hasOtherShares(order) || order.Setting.GetSlices() != nil || order.Setting.GetBatchEnv() != nil || step.AddressFor(order.Setting.GetHost()) != "" {
+	if !standsBy(order) && !watch.HasOtherShares(order) || order.Setting.GetSlices() != nil || order.Setting.GetBatchEnv() != nil || step.AddressFor(order.Setting.GetHost()) != "" {
 		return
 	}
 	owner, err := findOwner(order.Task.GetUser())
@@ -44,7 +45,7 @@ func endLogins(order *wire.StartShare, since uint64, inGrace func() bool) {
 // inGrace is not for the watchdog's own goroutine.
 func (w *watchdog) inGrace() bool {
 	answer := make(chan bool, 1)
-	w.events <- func() { answer <- Now() < min(w.killAt, w.fence.At) }
+	w.events <- func() { answer <- w.rules.InGrace() }
 	return <-answer
 }
 

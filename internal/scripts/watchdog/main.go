@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/pmix"
 	"tutti/internal/scripts/step"
 )
@@ -79,10 +80,9 @@ func Main(args []string) error {
 	}
 	w := &watchdog{
 		folder: f, memory: m, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
-		fence:    firstFence(spec.Order),
 		recorder: &recorder{folder: f, memory: m, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
 	}
-	w.signaller = newSignaller(f, m, &w.tree, spec.Order.Task)
+	w.rules, w.signaller = watch.New(w, spec.Order), newSignaller(f, m, &w.tree, spec.Order.Task)
 	if err := w.prepare(spec); err != nil {
 		return err
 	}

@@ -17,10 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -39,119 +36,44 @@ const (
 	keptWords, shownWords = 1 << 20, 300
 )
 
-// A readiness is the watchdog's side of a prober.
-type readiness struct {
-	// pid is zero unless the prober is running. Words has its output.
-	pid           int
-	orders, words *os.File
-	// since is when the script began, less the time for which it had been frozen by then.
-	since core.Time
-	// exit is set while a script's exit with 0 waits for the last try. Until then the script counts as running.
-	exit func()
-	// failed says that the script was stopped for not being ready.
-	failed bool
-}
+// A prober, to its watchdog, is its standard input and its output.
+type prober struct{ orders, words *os.File }
 
 // startProber follows the launcher's start. Any later, the watchdog might have found itself with no child.
-func (w *watchdog) startProber() error {
+func (w *watchdog) startProber() (pid int, _ error) {
 	if w.order.Task.Script.GetReady() == "" {
-		return nil
+		return 0, nil
 	}
-	r, cmd := &w.readiness, step.Self("watchdog", string(w.folder), probeWord)
+	p, cmd := &w.prober, step.Self("watchdog", string(w.folder), probeWord)
 	in, orders, err := os.Pipe()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer in.Close()
-	if r.words, err = inMemory(); err != nil {
-		return err
+	if p.words, err = inMemory(); err != nil {
+		return 0, err
 	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = in, r.words, r.words, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = in, p.words, p.words, &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
-		return err
+		return 0, err
 	}
-	r.pid, r.orders = cmd.Process.Pid, orders
-	return nil
+	p.orders = orders
+	return cmd.Process.Pid, nil
 }
 
-// coordinate takes a running script through its wait and its readiness, and returns when it must next look.
-func (w *watchdog) coordinate() core.Time {
-	r, terms := &w.readiness, w.order.Task.Readiness
-	if !w.state.Ran || w.state.FrozenAt != 0 || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED || !w.letGo() || terms == nil || w.state.Ready {
-		return core.Never
-	}
-	if r.since == 0 {
-		r.since = Now() - core.Time(w.state.FrozenFor)
-		if r.pid == 0 {
-			w.becomeReady()
-			return core.Never
-		}
-		_, _ = r.orders.Write([]byte{0}) // A prober that has died is about to be reaped.
-	}
-	due := r.since + core.Time(w.state.FrozenFor+terms.Limit)
-	switch {
-	case Now() < due:
-	case r.exit != nil:
-		w.failUnready(jobspec.NotReadyAtExit + ", and its ready command was still running at its ready_limit")
-	default:
-		w.failUnready(jobspec.NotReadyWithin(terms))
-	}
-	return due
-}
-
-func (w *watchdog) becomeReady() {
-	w.state.Ready, w.state.ReadyAt = true, int64(Now())
-	w.recorder.publish(w.report)
-}
-
-func (w *watchdog) failUnready(detail string) {
-	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
-		w.readiness.failed, w.state.ExitCode = true, 1
-		w.blame(wire.Outcome_OUTCOME_FAILED, detail)
+// Probe implements watch.Processes.
+func (w *watchdog) Probe(last bool) {
+	if last {
+		w.prober.orders.Close()
+	} else {
+		_, _ = w.prober.orders.Write([]byte{0}) // A prober that has died is about to be reaped.
 	}
 }
 
-// probed takes the prober's exit.
-func (w *watchdog) probed(status syscall.WaitStatus) {
-	r := &w.readiness
-	switch r.pid = 0; {
-	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
-	case exitCode(status) == 0:
-		w.becomeReady()
-		if r.exit != nil {
-			r.exit()
-		}
-	case r.exit != nil:
-		w.failUnready(jobspec.NotReadyAtExit)
-	default:
-		w.failUnready(jobspec.NotReady + "and could not go on running its ready command")
-	}
-}
-
-// exitedUnready takes an exit with 0 that came before the ready command had passed, and reports whether it was one.
-// A script may have made its piece ready as its last act, but a service is of no use once it has gone.
-func (w *watchdog) exitedUnready(status syscall.WaitStatus) bool {
-	r := &w.readiness
-	switch {
-	case r.pid == 0 || exitCode(status) != 0 || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
-		return false
-	case w.order.Task.Service:
-		w.failUnready(jobspec.NotReadyAtServiceExit)
-	default:
-		exited := Now()
-		r.exit = func() {
-			w.alive += Now() - exited // The try held up no look at the script.
-			w.exited(status)
-		}
-		r.orders.Close()
-	}
-	return true
-}
-
-// lastWords returns the last line that the ready command of a piece that is not ready has written.
+// lastWords returns the last line that the ready command has written.
 func (w *watchdog) lastWords() string {
-	words := w.readiness.words
-	if words == nil || w.state.Ready {
+	words := w.prober.words
+	if words == nil {
 		return ""
 	}
 	info, err := words.Stat()

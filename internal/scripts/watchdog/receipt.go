@@ -17,7 +17,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/step"
 )
 
@@ -33,22 +33,21 @@ const (
 	// receiptFile is the watchdog's copy.
 	receiptFile = "receipt"
 
-	receiptAfter   = 1500 * time.Millisecond
 	clerkPatience  = 20 * time.Second
 	longestReceipt = 16 << 10
 )
 
 // leaveReceipt follows the end, whose record a full disk may hold up. The agent removes that once a scheduler has saved it.
 func (w *watchdog) leaveReceipt() error {
-	end, pilot := w.state, w.order.Setting.GetBatchEnv() != nil
-	if pilot || standsBy(w.order) || end.Outcome != wire.Outcome_OUTCOME_COMPLETED || end.Killed {
+	receipt := w.rules.Receipt()
+	if receipt == nil {
 		return nil
 	}
-	due := Now().Add(receiptAfter)
+	due := Now().Add(watch.ReceiptAfter)
 	select {
 	case <-w.recorder.done:
 		_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
-	case <-time.After(receiptAfter):
+	case <-time.After(watch.ReceiptAfter):
 	}
 	for Now() < due && w.folder.has(specFile) {
 		time.Sleep(killRetry)
@@ -56,8 +55,6 @@ func (w *watchdog) leaveReceipt() error {
 	if !w.folder.has(specFile) {
 		return nil
 	}
-	receipt := agent.BlankReceipt(w.order.Share, w.order.Job, w.order.Task, w.order.Task.Script)
-	receipt.Exit = agent.Receipted(end)
 	if w.folder.write(receiptFile, receipt, false) != nil {
 		return w.leaveUncopied(receipt)
 	}

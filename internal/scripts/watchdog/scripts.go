@@ -23,6 +23,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/step"
 )
 
@@ -232,18 +233,18 @@ func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {
 
 // Extend passes a lease on. News tells when the watchdog has it.
 func (s *Scripts) Extend(order *wire.ExtendShare) {
-	s.handles[order.Share].ask(request{Lease: order.Lease})
+	s.handles[order.Share].ask(watch.Request{Lease: order.Lease})
 }
 
 // Renew puts a script's fence off, and thaws it if it is frozen.
 func (s *Scripts) Renew(renewal *wire.Renewal) {
-	s.handles[renewal.Share].ask(request{Fence: agent.Granted(renewal)})
+	s.handles[renewal.Share].ask(watch.Request{Fence: agent.Granted(renewal)})
 }
 
 // Kill asks for a script to be stopped, or never started.
 func (s *Scripts) Kill(order *wire.KillShare) {
 	w := s.handles[order.Share]
-	w.ask(request{Kill: order.Outcome, AtOnce: order.AtOnce})
+	w.ask(watch.Request{Kill: order.Outcome, AtOnce: order.AtOnce})
 	if order.Outcome != wire.Outcome_OUTCOME_COMPLETED {
 		w.givenUp.Store(true)
 	}

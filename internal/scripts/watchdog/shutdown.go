@@ -17,9 +17,6 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// shutDown is the detail of a script whose watchdog was signalled.
-const shutDown = "its node was shut down, or its watchdog was told to stop"
-
 // notifyShutdown returns a channel for the signals that tell this process to stop, and a
 // function that reports whether one was ever sent, even if it has yet to reach the channel.
 //

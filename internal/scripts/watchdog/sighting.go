@@ -3,8 +3,6 @@ package watchdog
 import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // The kernel does not say when a process exited. So while a watchdog has stalled, its agent looks at the script,
@@ -39,38 +37,12 @@ func (f folder) sighting() *wire.Window {
 	return seen
 }
 
-// moveFinishLine keeps that just past the limit, in case the agent is away too. Past the fence, time no longer counts.
-func (w *watchdog) moveFinishLine() {
-	at := core.Never
-	if limit := agent.Limit(w.order, core.Time(w.state.Started), w.state, w.fence.Fence); w.state.Ran && limit < w.fence.At {
-		at = limit.Add(jobspec.Simultaneous) + 1
-	}
-	w.finishLine.moveTo(at)
-}
+// SetDeadline implements watch.Kernel. It is for when the agent is away too.
+func (w *watchdog) SetDeadline(at core.Time) { w.finishLine.moveTo(at) }
 
-// judgeExit settles the verdict on a script that has exited by itself, and dates it.
-func (w *watchdog) judgeExit() {
-	seen, away := &wire.Window{}, Now().Sub(w.alive)
-	if away > agent.StallTold {
-		seen = w.folder.sighting()
-		seen.Opens = max(seen.Opens, int64(w.finishLine.outlasted()))
-	}
-	verdict := agent.Verdict(w.state.ExitCode)
-	if seen.Opens != 0 && core.Time(seen.Opens) > w.latestLimit().Add(jobspec.Simultaneous) {
-		verdict = wire.Outcome_OUTCOME_TIMEOUT
-	}
-	if verdict == wire.Outcome_OUTCOME_FAILED && w.inSlurmJob() {
-		w.blameAfterSlurmsTurn()
-	}
-	w.blame(verdict, "")
-	if seen.Closes != 0 {
-		w.state.Stopped = seen.Closes
-		if len(glimpse()) == 0 {
-			w.seenEmpty = core.Time(seen.Closes)
-		}
-	}
-	if away > stalledFor {
-		// It may have exited at any time in this span, and so for a loss in it.
-		w.state.HeldUp = w.state.Stopped - max(w.state.Started, min(int64(w.alive), w.state.Stopped), seen.Opens)
-	}
+// Sighting implements watch.Kernel.
+func (w *watchdog) Sighting() (seen *wire.Window, limit int64) {
+	seen = w.folder.sighting()
+	seen.Opens = max(seen.Opens, int64(w.finishLine.outlasted()))
+	return seen, w.findLimit()
 }

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 )
 
 // exitUnwatched starts the script, pauses its watchdog, lets it exit once the agent has seen it run for so long,
@@ -25,7 +26,7 @@ func (r *rig) exitUnwatched(after time.Duration, meanwhile func()) core.Time {
 	r.write("end", "")
 	r.eventually("the agent has seen the exit", func() bool { return f.sighting().Closes != 0 })
 	seen := Now()
-	time.Sleep(stalledFor)
+	time.Sleep(watch.StalledFor)
 	return seen
 }
 

@@ -17,13 +17,11 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 )
 
 const (
-	// soonestWarning gives a script whose warning is due from the start time to set its trap.
-	soonestWarning = 2 * time.Second
-
 	// The kernel makes one signal of two with the same number, if the first has yet to be taken, and
 	// so does a shell that has yet to run its trap. So the second waits for the first to be taken,
 	// for up to takePatience, and for signalGap, or less if a backlog would take over backlogTime.
@@ -42,14 +40,11 @@ type signaller struct {
 	// asked holds a token when the agent may have left more signals.
 	asked    chan struct{}
 	warnings chan *tuttiv1.Signal
-	// warning is nil once it has been put in warnings.
-	warning *tuttiv1.Warning
 }
 
 func newSignaller(f folder, m *memory, t *tree, task *wire.Task) *signaller {
 	return &signaller{
 		folder: f, memory: m, tree: t, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
-		warning: cmp.Or(task.GetWarning(), task.GetScript().GetWarning()),
 	}
 }
 
@@ -120,24 +115,8 @@ func inSignalSet(pid int, set string, number syscall.Signal) bool {
 	return members>>(number-1)&1 == 1
 }
 
-// warn sends the warning of a script with this start and limit if that is due, and returns when it next is.
-func (s *signaller) warn(started, limit core.Time) core.Time {
-	if s.warning == nil {
-		return core.Never
-	}
-	due := WarningDue(s.warning, started, limit)
-	if Now() < due {
-		return due
-	}
-	s.warnings <- s.warning.Signal
-	s.warning = nil
-	return core.Never
-}
-
-// WarningDue returns when to warn a script with this start and limit.
-func WarningDue(warning *tuttiv1.Warning, started, limit core.Time) core.Time {
-	return max(limit.Add(-core.DurationOf(warning.Before)), started.Add(min(soonestWarning, limit.Sub(started)/2)))
-}
+// WarningDue is for pilots.
+var WarningDue = watch.WarningDue
 
 // deliver spares Tutti's own processes. So srun passes on no second copy, and the step goes on.
 func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {

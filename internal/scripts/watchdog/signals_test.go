@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 )
 
 // noting is a script that notes each of two signals, under a name.
@@ -41,7 +42,7 @@ func TestASignalIsDeliveredOnceHoweverOftenItIsPassedOn(t *testing.T) {
 func TestTheWarningComesBeforeTheLimitWithoutAnAgent(t *testing.T) {
 	for name, c := range map[string]struct{ before, want time.Duration }{
 		"in time":               {time.Hour - 3*time.Second, 3 * time.Second},
-		"longer than the limit": {2 * time.Hour, soonestWarning},
+		"longer than the limit": {2 * time.Hour, watch.SoonestWarning},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "trap 'date +%s%N >got' USR1; echo $$ >pids; while :; do sleep 0.02; done")

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/watch"
 )
 
 // stalledAfter is how long a step of a launch must have taken to be blamed for a missed window.
@@ -39,7 +40,7 @@ func (p *progress) watch(window *wire.Window) {
 		}
 		word := &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, Detail: agent.TooLate}
 		if Now().Sub(p.since) >= stalledAfter {
-			word = setback(p.step + " took too long")
+			word = watch.Setback(p.step + " took too long")
 		}
 		// A thread that is stuck for good would keep the pipe open.
 		_ = cmp.Or(tell(word), syscall.Close(inherited))

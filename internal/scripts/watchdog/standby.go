@@ -19,7 +19,7 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -27,9 +27,7 @@ import (
 // strangers is how many connections may be yet to show the key.
 const strangers = 1024
 
-// standsBy reports whether a share runs no script, but the commands of one that
-// runs elsewhere: on another of the piece's agents, or in piece 0 of a hetjob.
-func standsBy(order *wire.StartShare) bool { return !jobspec.RunsScript(order.Task) }
+var standsBy = watch.StandsBy
 
 // standBy opens an endpoint, and starts a supervisor for each caller that has its key.
 // It returns once the watchdog has stopped the share, and their output has left.

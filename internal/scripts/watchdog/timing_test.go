@@ -10,7 +10,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -24,14 +23,6 @@ func TestALateScriptsTasksHaveItsWholeLimitOnANodeThatHearsNothing(t *testing.T)
 	limit := r.state.Started + r.order.Task.Limit
 	if end := other.awaitEnd(wire.Outcome_OUTCOME_TIMEOUT); end.Stopped < limit {
 		t.Errorf("they were stopped with %v of the limit left", time.Duration(limit-end.Stopped))
-	}
-}
-
-func TestNoWordOfALateScriptTakesANodePastItsWindow(t *testing.T) {
-	order := &wire.StartShare{Window: &wire.Window{Closes: int64(4 * time.Second)}}
-	w := &watchdog{order: order, state: &wire.ShareState{Ran: true, Started: int64(time.Second)}}
-	if w.heed(&wire.Timing{Age: -int64(time.Hour)}, core.Time(time.Minute)); w.fence.Overtime != 3*time.Second {
-		t.Errorf("it has %v more", w.fence.Overtime)
 	}
 }
 
@@ -60,28 +51,6 @@ func TestAJobsNodesFreezeTogetherInAnOutage(t *testing.T) {
 			last.renew(time.Hour, 0)
 			last.await(func(s *wire.ShareState) bool { return s.FrozenAt == 0 })
 		})
-	}
-}
-
-func TestOnlyANearFenceIsSharedAndOnlyUntilARenewal(t *testing.T) {
-	const minute = core.Time(time.Minute)
-	f := fence{Fence: agent.Fence{At: 12 * minute}, granted: 12 * minute}
-	for _, change := range []struct{ granted, shared, want core.Time }{
-		{shared: minute, want: 12 * minute},
-		{shared: 11 * minute, want: 11 * minute},
-		{shared: 9*minute + minute/2, want: 11 * minute},
-		{granted: 12 * minute, want: 11 * minute},
-		{granted: 22 * minute, want: 22 * minute},
-		{shared: 23 * minute, want: 22 * minute},
-	} {
-		if change.shared != 0 {
-			f.share(change.shared)
-		} else {
-			f.extend(agent.Fence{At: change.granted})
-		}
-		if f.At != change.want {
-			t.Fatalf("after %+v it is at %d", change, f.At)
-		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package watchdog
 
 import (
-	"cmp"
 	"net"
 	"os"
 	"path/filepath"
@@ -9,24 +8,22 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
-// hearWish takes a request to be requeued from one of the job's processes. It is part of the share's state
-// from then on, so no scheduler can hear of the script's end without it. It counts during the grace too.
+// hearWish takes a request to be requeued from one of the job's processes.
 func (w *watchdog) hearWish(conn *net.UnixConn) {
 	// Slurm's tasks are the owner's like the watchdog itself, but are not below it.
 	if caller, err := step.PeerOf(conn); err != nil || !isOurs(caller) && int(caller.Uid) != os.Geteuid() {
 		return
 	}
 	step.ServeWish(conn, func(wish wire.Wish, carried bool) (string, bool) {
-		noted := make(chan string, 1)
+		noted, signalled := make(chan string, 1), w.signaller.sent().Count > 0
 		w.events <- func() {
 			if carried {
 				w.carried = max(w.carried, wish)
 			}
-			noted <- w.noteWish(wish)
+			noted <- w.noteWish(wish, signalled)
 		}
 		refusal := <-noted
 		return refusal, refusal != "" || w.awaitCarrying(wish)
@@ -49,36 +46,17 @@ func (w *watchdog) awaitCarrying(wish wire.Wish) bool {
 	return false
 }
 
-func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
-	switch {
-	case w.order.Task.NoRequeue:
-		return "this job has no_requeue, and runs at most once"
-	case jobenv.StagesIn(w.order):
-		return "a prepare command cannot requeue its job, which has not started"
-	case w.order.Task.Booked:
-		return "this job is a booking, which cannot be requeued: book again"
-	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
-		return "this job, or this run of its script, has been cancelled"
-	case w.stopsOnlyForTheJobsEnd():
-		return "this job's work has completed or failed, and the rest of it is being stopped"
+func (w *watchdog) noteWish(wish wire.Wish, signalled bool) (refusal string) {
+	if refusal := w.rules.RefuseWish(signalled); refusal != "" {
+		return refusal
 	}
 	if wish > w.state.Wish {
 		if _, err := openSocket(step.Wished(filepath.Base(w.recorder.spec.Scratch), wish), func(*net.UnixConn) {}); err != nil {
 			return "the job's watchdog cannot take the request: " + err.Error()
 		}
-		w.state.Wish = wish
 	}
-	w.memory.wish.Store(int32(w.state.Wish))
-	w.recorder.publish(w.report)
+	w.rules.Wish(wish)
 	return ""
-}
-
-// stopsOnlyForTheJobsEnd reports whether nothing but that can have prompted a request. A trap that is
-// meant for a preemption would otherwise repeat the job for ever.
-func (w *watchdog) stopsOnlyForTheJobsEnd() bool {
-	ended := w.verdict == wire.Outcome_OUTCOME_COMPLETED || w.verdict == wire.Outcome_OUTCOME_FAILED
-	warned := w.signaller.warning == nil && cmp.Or(w.order.Task.Warning, w.order.Task.Script.GetWarning()) != nil
-	return ended && w.state.Wish == wire.Wish_WISH_UNSPECIFIED && !warned && w.signaller.sent().Count == 0
 }
 
 // wishPause is how often a supervisor looks for a wish.

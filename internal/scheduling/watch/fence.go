@@ -1,4 +1,4 @@
-package watchdog
+package watch
 
 import (
 	"time"
@@ -44,27 +44,35 @@ func (f *fence) share(other core.Time) {
 	}
 }
 
+// nearFence returns from when another of the job's nodes may be frozen. Their first fences are all one.
+func (w *Watchdog) nearFence() core.Time {
+	if w.fence.granted == agent.FirstFence(w.order).At {
+		return core.Never
+	}
+	return w.fence.granted.Add(-agent.OldestRenewal)
+}
+
 // freezeIfDue counts the script as frozen from its fence on. If the watchdog is late, as after
 // a pause, the script has not been running either.
-func (w *watchdog) freezeIfDue() {
-	if w.state.FrozenAt == 0 && w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now() >= w.fence.At {
+func (w *Watchdog) freezeIfDue() {
+	if w.state.FrozenAt == 0 && w.spawned && !w.settled() && w.now() >= w.fence.At {
 		w.state.FrozenAt, w.fence.checkAt = int64(w.fence.At), 0
 		w.keepFrozen()
-		w.recorder.publish(w.report)
+		w.kernel.Publish()
 	}
 }
 
 // keepFrozen stops a frozen script's processes, and returns when the fence next needs a look.
-func (w *watchdog) keepFrozen() core.Time {
+func (w *Watchdog) keepFrozen() core.Time {
 	if w.state.FrozenAt == 0 {
 		return w.fence.At
 	}
-	if now := Now(); now >= w.fence.checkAt {
-		w.fence.checkAt = now.Add(killRetry)
-		if w.tree.freeze() {
+	if now := w.now(); now >= w.fence.checkAt {
+		all, noticed := w.kernel.Freeze()
+		if w.fence.checkAt = now.Add(KillRetry); all {
 			w.fence.checkAt = now.Add(refreeze)
 		}
-		if w.tree.noticed {
+		if noticed {
 			w.hurry(freezeNoticed)
 		}
 	}
@@ -72,21 +80,21 @@ func (w *watchdog) keepFrozen() core.Time {
 }
 
 // renew puts the fence off, and thaws the script if that is now ahead of it.
-func (w *watchdog) renew(granted agent.Fence) {
-	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
-		if w.state.FrozenAt == 0 && Now() < min(w.killAt, w.fence.At) {
+func (w *Watchdog) renew(granted agent.Fence) {
+	if w.settled() {
+		if w.state.FrozenAt == 0 && w.InGrace() {
 			w.fence.extend(granted) // Its grace goes on.
 		}
 		return
 	}
-	if now := Now(); granted.At > w.fence.granted && now >= w.nearFence() {
+	if now := w.now(); granted.At > w.fence.granted && now >= w.nearFence() {
 		w.fence.reprieved = now
 	}
 	w.fence.extend(granted)
-	if now := Now(); w.state.FrozenAt != 0 && now < w.fence.At {
-		w.tree.thaw()
+	if now := w.now(); w.state.FrozenAt != 0 && now < w.fence.At {
+		w.kernel.Thaw()
 		agent.Unfreeze(w.state, now)
 		w.fence.thawed = now
-		w.recorder.publish(w.report)
+		w.kernel.Publish()
 	}
 }

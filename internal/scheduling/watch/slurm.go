@@ -1,0 +1,70 @@
+package watch
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// EndedBySlurm is the outcome of a script that was stopped because Slurm may be ending its job. It has its whole grace, which Slurm
+// bounds. Its pilot cuts that short if it learns that a node has failed, and tells the bridge of a loss that Slurm has yet to explain.
+const EndedBySlurm = wire.Outcome_OUTCOME_PREEMPTED
+
+// SlurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
+const SlurmsTurn = 2 * time.Second
+
+// shutDown is the detail of a script whose watchdog was signalled.
+const shutDown = "its node was shut down, or its watchdog was told to stop"
+
+// InSlurmJob reports whether a share is a pilot's.
+func InSlurmJob(order *wire.StartShare) bool { return order.Setting.GetBatchEnv() != nil }
+
+// Told stops the script of a watchdog that has itself been told to stop.
+func (w *Watchdog) Told() {
+	if InSlurmJob(w.order) {
+		w.stop(EndedBySlurm, w.now(), shutDown)
+		w.regainGrace()
+	} else {
+		w.hurry(shutDown)
+	}
+}
+
+// regainGrace gives the whole grace to what a completed script has left. It may have exited only for Slurm's signal.
+func (w *Watchdog) regainGrace() {
+	if w.completedByItself() && w.now() < w.killAt {
+		ended := proto.CloneOf(w.state)
+		ended.Outcome = EndedBySlurm
+		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(w.now(), core.Time(w.state.Stopped).Add(SlurmsTurn))))
+	}
+}
+
+func (w *Watchdog) completedByItself() bool {
+	return w.verdict == wire.Outcome_OUTCOME_COMPLETED && !w.state.Killed
+}
+
+func (w *Watchdog) endOfSlurmsTurn() core.Time {
+	cutoff, _ := w.cutoff()
+	return min(w.now().Add(SlurmsTurn), w.fence.At, cutoff)
+}
+
+// blameAfterSlurmsTurn is for a script that has failed.
+func (w *Watchdog) blameAfterSlurmsTurn() {
+	exited := w.now()
+	w.kernel.AwaitSignal(w.endOfSlurmsTurn())
+	w.blame(wire.Outcome_OUTCOME_FAILED, "")
+	w.state.Stopped = int64(exited)
+}
+
+// terminate leaves Slurm its turn to signal what a completed script has left.
+func (w *Watchdog) terminate() {
+	how := Termination{Launcher: w.spawned && (w.standsBy() || !w.state.Ran), Stopped: core.Time(w.state.Stopped)}
+	if InSlurmJob(w.order) && w.completedByItself() {
+		how.After, how.Stopped = w.endOfSlurmsTurn(), how.Stopped.Add(SlurmsTurn)
+		w.killAt = max(w.killAt, agent.KillTime(w.order, w.state, w.fence.Fence, how.After))
+	}
+	w.kernel.Terminate(how)
+}
