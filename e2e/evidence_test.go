@@ -9,10 +9,10 @@ import (
 	"tutti/client"
 )
 
-// showIfFailed prints a failed test's jobs and logs, since its folders go with it and its timing may not come again.
+// showIfFailed prints a failed test's jobs, their output and its logs, since its folders go with it and its timing may not come again.
 // The site may be broken, so what cannot be read is left out.
 func (s *site) showIfFailed(admin *client.Client) {
-	const mostJobs, mostLines = 10, 10
+	const mostJobs = 10
 	if !s.Failed() {
 		return
 	}
@@ -23,12 +23,23 @@ func (s *site) showIfFailed(admin *client.Client) {
 	for _, summary := range append(live, past...)[:min(mostJobs, len(live)+len(past))] {
 		if job, err := admin.Peek(ctx, summary.Id); err == nil {
 			s.Logf("job: %v\nhistory: %v\nruns: %v", job.Summary, job.History, job.Runs)
+			for _, run := range job.Runs {
+				s.showEnd(run.Output, run.Output)
+			}
 		}
 	}
 	processes, _ := s.Folder.Processes()
 	for _, p := range processes {
-		text, _ := os.ReadFile(p.Log())
-		lines := strings.Split(strings.TrimSpace(string(text)), "\n")
-		s.Logf("the end of the log of %s:\n%s", p.Name(), strings.Join(lines[max(0, len(lines)-mostLines):], "\n"))
+		s.showEnd("the log of "+p.Name(), p.Log())
 	}
+}
+
+func (s *site) showEnd(name, path string) {
+	const mostLines = 10
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return // A script's output may be a pipe.
+	}
+	text, _ := os.ReadFile(path)
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	s.Logf("the end of %s:\n%s", name, strings.Join(lines[max(0, len(lines)-mostLines):], "\n"))
 }

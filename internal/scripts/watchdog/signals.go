@@ -174,7 +174,7 @@ func SignalScripts(dir string, sig syscall.Signal) {
 func firstProcess(saved *rows.WatchdogReport) (first stat, running bool) {
 	report := cmp.Or(latestAfter(saved), saved)
 	watchdog, err := statOf(int(report.Pid))
-	if err != nil || watchdog.start != report.PidStart || !report.State.Ran || report.State.Phase == wire.ShareState_PHASE_ENDED {
+	if err != nil || watchdog.start != report.PidStart || report.State.Phase == wire.ShareState_PHASE_ENDED {
 		return first, false
 	}
 	all, _ := procfs.AllProcs() // The watchdog has just been read there.
@@ -183,5 +183,6 @@ func firstProcess(saved *rows.WatchdogReport) (first stat, running bool) {
 			first, running = p, true
 		}
 	}
-	return first, running
+	// A script can have itself signalled before its watchdog has reported its start.
+	return first, running && (report.State.Ran || roleOf(first.pid) == ownersRole)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/watch"
@@ -36,6 +37,17 @@ func TestASignalIsDeliveredOnceHoweverOftenItIsPassedOn(t *testing.T) {
 	r.eventually("the next signal comes", func() bool { return r.file("last") != "" })
 	if got := r.file("got"); got != "script\n" {
 		t.Errorf("the first signal was noted as %q", got)
+	}
+}
+
+func TestAScriptIsFoundBeforeItsWatchdogHasReportedItsStart(t *testing.T) {
+	r := newRig(t, noting("script"))
+	r.scripts.Start(r.order)
+	script := r.pids(1)[0]
+	now := r.scripts.handles[r.order.Share].read()
+	before := &rows.WatchdogReport{Pid: now.Pid, PidStart: now.PidStart, State: &wire.ShareState{Phase: wire.ShareState_PHASE_WAITING}}
+	if first, running := firstProcess(before); !running || first.pid != script {
+		t.Errorf("found process %d, running %v, want %d", first.pid, running, script)
 	}
 }
 
