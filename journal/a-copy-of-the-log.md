@@ -35,5 +35,5 @@ With three entries, two absences and any number of changes of leader, there is n
 
 ## Still open
 
-- A group that reaches neither the copy nor its registrar must wait in this design, and should go on by default. It can, if the registrar's record is a *promise* that the group makes and withdraws, which needs a lease. That is not modelled.
+- A group that reaches neither the copy nor its registrar must wait in this design. If it may go on regardless, as the default should allow, then no registrar can ever call a restore whole. A choice among several registrars, with a majority, would make that wait rare.
 - When a whole site burns, its registrars burn too, so only refusal makes that restore whole. A partner, or a second process in a third place, could be the registrar.
