@@ -578,7 +578,9 @@ type JobSpec struct {
 	// Deadline fails a job that has not started once its limit would take it past this time.
 	Deadline float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Reservation names one of its account's, in which it runs. The job goes to the parent.
-	Reservation   string `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation string `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// SubmittedBy names the admin who submitted the job for another user. The scheduler sets it, whatever was sent.
+	SubmittedBy   string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *JobSpec) GetDeadline() float64 {
 func (x *JobSpec) GetReservation() string {
 	if x != nil {
 		return x.Reservation
+	}
+	return ""
+}
+
+func (x *JobSpec) GetSubmittedBy() string {
+	if x != nil {
+		return x.SubmittedBy
 	}
 	return ""
 }
@@ -1803,10 +1812,12 @@ type Summary struct {
 	// Portions has theirs too, up to the last that is set.
 	Portions []float64 `protobuf:"fixed64,570,rep,packed,name=portions,proto3" json:"portions,omitempty"`
 	// These are the spec's.
-	Urgent        bool    `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	Preemptible   bool    `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
-	Deadline      float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Reservation   string  `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Urgent      bool    `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Preemptible bool    `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	Deadline    float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Reservation string  `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// SubmittedBy is the spec's too, while the job is unfinished.
+	SubmittedBy   string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2082,6 +2093,13 @@ func (x *Summary) GetDeadline() float64 {
 func (x *Summary) GetReservation() string {
 	if x != nil {
 		return x.Reservation
+	}
+	return ""
+}
+
+func (x *Summary) GetSubmittedBy() string {
+	if x != nil {
+		return x.SubmittedBy
 	}
 	return ""
 }
@@ -2737,7 +2755,10 @@ type SubmitRequest struct {
 	Recall bool `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Bound for, with recall, names the scheduler to which the job will go if none is found. Any other
 	// counts that as a refusal of the key, and gives elsewhere in place of NotFound.
-	BoundFor      string `protobuf:"bytes,4,opt,name=bound_for,json=boundFor,proto3" json:"bound_for,omitempty"`
+	BoundFor string `protobuf:"bytes,4,opt,name=bound_for,json=boundFor,proto3" json:"bound_for,omitempty"`
+	// Sought says that the sender has itself looked for the key on the other schedulers, as the Go client does.
+	// Otherwise the scheduler does so, unless the spec has fresh_key.
+	Sought        bool `protobuf:"varint,5,opt,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2798,6 +2819,13 @@ func (x *SubmitRequest) GetBoundFor() string {
 		return x.BoundFor
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetSought() bool {
+	if x != nil {
+		return x.Sought
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -2863,8 +2891,10 @@ func (x *SubmitResponse) GetTried() []string {
 }
 
 type SubmitBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Specs         []*JobSpec             `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Specs []*JobSpec             `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
+	// Sought is as in a SubmitRequest, for all of them.
+	Sought        bool `protobuf:"varint,2,opt,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2934,13 @@ func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
 		return x.Specs
 	}
 	return nil
+}
+
+func (x *SubmitBatchRequest) GetSought() bool {
+	if x != nil {
+		return x.Sought
+	}
+	return false
 }
 
 type SubmitBatchResponse struct {
@@ -7184,7 +7221,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x89\x06\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xad\x06\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7215,7 +7252,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
-	"\vreservation\x18\xc3\x03 \x01(\tR\vreservationB\n" +
+	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
+	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedByB\n" +
 	"\n" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
@@ -7320,7 +7358,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xa3\b\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xc7\b\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7358,7 +7396,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
-	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\"_\n" +
+	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
+	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
@@ -7413,18 +7452,20 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04cpus\x18\xa0\x01 \x03(\x03R\x04cpus\x12\x13\n" +
 	"\x04gpus\x18\xa1\x01 \x03(\x03R\x04gpus\x12\x1b\n" +
 	"\bportions\x18\xbe\v \x03(\x01R\bportions\x12\"\n" +
-	"\fnode_seconds\x18\xbf\v \x03(\x01R\vnodeSeconds\"\x83\x01\n" +
+	"\fnode_seconds\x18\xbf\v \x03(\x01R\vnodeSeconds\"\x9b\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06recall\x18\x03 \x01(\bR\x06recall\x12\x1b\n" +
-	"\tbound_for\x18\x04 \x01(\tR\bboundFor\"i\n" +
+	"\tbound_for\x18\x04 \x01(\tR\bboundFor\x12\x16\n" +
+	"\x06sought\x18\x05 \x01(\bR\x06sought\"i\n" +
 	"\x0eSubmitResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x03(\tR\telsewhere\x12\x14\n" +
-	"\x05tried\x18\x03 \x03(\tR\x05tried\"=\n" +
+	"\x05tried\x18\x03 \x03(\tR\x05tried\"U\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
-	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\x86\x02\n" +
+	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\x12\x16\n" +
+	"\x06sought\x18\x02 \x01(\bR\x06sought\"\x86\x02\n" +
 	"\x13SubmitBatchResponse\x12>\n" +
 	"\aresults\x18\x01 \x03(\v2$.tutti.v1.SubmitBatchResponse.ResultR\aresults\x1a\xae\x01\n" +
 	"\x06Result\x12#\n" +
