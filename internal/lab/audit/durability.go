@@ -14,9 +14,13 @@ func (h *history) checkDurability(v *Verdict) {
 	numbered := make(map[uint64]*job, len(h.jobs))
 	for _, j := range h.jobs {
 		if j.submit == nil {
-			if len(h.Submits) == 0 {
+			switch {
+			case len(h.Submits) == 0:
 				v.skip("jobs that no client made, since there are no submit lines")
-			} else if j.exists() {
+			case !j.exists():
+			case h.Site != nil && h.Site.Open:
+				v.skip("the jobs that others submitted")
+			default:
 				v.blame(j, "exists, but no submission made it: it may be a duplicate")
 			}
 			continue

@@ -69,6 +69,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	fmt.Fprint(out, "\nThe site has stopped. This is the audit of all that its agents and clients saw.\n\n")
+	result.Record.Site.Open = o.Stay != nil
 	report := audit.Check(result.Record)
 	report.Print(out)
 	return errors.Join(report.Err(), result.Trouble)

@@ -47,6 +47,7 @@ func (s *story) play(ctx context.Context, g *bench.Guest) error {
 	if err != nil {
 		return err
 	}
+	spec.Name += "-demo" // The record knows jobs by their names, and a visitor may submit the same example.
 	sent := time.Now()
 	summary, err := g.Submit(ctx, lineFor(spec, g.Client().User()), spec)
 	if err != nil {

@@ -86,6 +86,8 @@ type Site struct {
 	PreemptibleRate float64 `json:"preemptible_rate,omitempty"`
 	// Uncoupled is set if workflows' pieces were played as ordinary jobs.
 	Uncoupled bool `json:"uncoupled,omitempty"`
+	// Open is set if people were free to submit jobs of their own, which the record's clients did not see.
+	Open bool `json:"open,omitempty"`
 }
 
 // Cluster is one cluster's size.
