@@ -175,11 +175,12 @@ func parseArray(text string) (*tuttiv1.Array, error) {
 }
 
 func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
-	return ParseDependency(text, r.Site.Resolve)
+	return ParseDependency(text, r.Site.Resolve, func(warning string) { r.warn("", "%s", warning) })
 }
 
-// ParseDependency differs from Tutti's own form in that a bare id means afterany.
-func ParseDependency(text string, resolve func(string) (uint64, error)) ([]*tuttiv1.Dependency, error) {
+// ParseDependency differs from Tutti's own form in that a bare id means afterany. It also takes a piece, as in 7000+1,
+// since that is the id which a hetjob's script is given for a group. A piece has its outcome when its workflow does.
+func ParseDependency(text string, resolve func(string) (uint64, error), warn func(string)) ([]*tuttiv1.Dependency, error) {
 	for clause := range strings.SplitSeq(text, ",") {
 		words := strings.Fields(clause)
 		for i := 1; i < len(words); i++ {
@@ -202,7 +203,14 @@ func ParseDependency(text string, resolve func(string) (uint64, error)) ([]*tutt
 	if len(items) == 0 {
 		return nil, nil
 	}
-	return jobspec.ParseAfterWith(strings.Join(items, ","), resolve)
+	return jobspec.ParseAfterWith(strings.Join(items, ","), func(word string) (uint64, error) {
+		job, piece, _ := strings.Cut(word, "+")
+		if n, err := strconv.ParseUint(piece, 10, 8); err != nil || n >= jobspec.MaxPieces || job == "" {
+			return resolve(word)
+		}
+		warn(fmt.Sprintf("the dependency on %.40s is one on all of job %.40s: it waits for every piece, and goes by the whole job's outcome", word, job))
+		return resolve(job)
+	})
 }
 
 // ParseTime reads Tutti's times and Slurm's.

@@ -42,7 +42,8 @@ func (c *command) updateJobs(ctx context.Context, s *selection, words []string) 
 func (c *command) setAfter(ctx context.Context, ids []uint64, text string, change limitChange) error {
 	resolving, _, stop := timed(ctx)
 	defer stop()
-	after, err := sbatch.ParseDependency(text, func(word string) (uint64, error) { return c.Resolve(resolving, word) })
+	after, err := sbatch.ParseDependency(text, func(word string) (uint64, error) { return c.Resolve(resolving, word) },
+		func(warning string) { c.say("warning", warning) })
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,8 @@ func (c *command) update(ctx context.Context, s *selection, change func(ids []ui
 	var ids []uint64
 	var known []*tuttiv1.Summary
 	err := c.connected(ctx, func(ctx context.Context) (err error) {
-		if ids, known, err = c.targets(ctx, s); err == nil && len(ids) == 0 {
+		ids, known, err = c.targets(ctx, s)
+		if ids = append(ids, s.finishedByName(known)...); err == nil && len(ids) == 0 {
 			return errNoSuchJob
 		}
 		return err

@@ -98,6 +98,21 @@ func (s *selection) passedOver(rows []*row) []uint64 {
 	})
 }
 
+// finishedByName returns the finished jobs that are named by an index or a piece. Their schedulers say so, as they do for a plain id.
+func (s *selection) finishedByName(jobs []*tuttiv1.Summary) (ids []uint64) {
+	for _, job := range jobs {
+		byIndex := func(ref reference) bool {
+			_, found := slices.BinarySearch(ref.indices, job.ArrayIndex)
+			return found
+		}
+		byPiece := func(ref reference) bool { return ref.indices == nil && ref.piece >= 0 }
+		if jobspec.Finished(job.State) && (jobspec.IsTask(job) && slices.ContainsFunc(s.references[job.ArrayId], byIndex) || slices.ContainsFunc(s.references[job.Id], byPiece)) {
+			ids = append(ids, job.Id)
+		}
+	}
+	return ids
+}
+
 // missingTasks complains of the first task of each array that is named by its index, and is not among the jobs.
 func (s *selection) missingTasks(jobs []*tuttiv1.Summary) (err error) {
 	found := map[[2]uint64]bool{}

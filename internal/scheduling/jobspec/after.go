@@ -54,7 +54,7 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 			}
 		}
 		for word := range strings.SplitSeq(ids, ":") {
-			job, err := id(withoutPiece(strings.TrimSpace(word)))
+			job, err := id(strings.TrimSpace(word))
 			if err != nil {
 				return nil, err
 			}
@@ -62,15 +62,6 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 		}
 	}
 	return after, checkAfter(after)
-}
-
-// withoutPiece turns 7000+1 into 7000. A piece has its outcome when its workflow does.
-func withoutPiece(word string) string {
-	job, piece, _ := strings.Cut(word, "+")
-	if n, err := strconv.ParseUint(piece, 10, 8); err != nil || n >= MaxPieces || job == "" {
-		return word
-	}
-	return job
 }
 
 // ParseID reads a job's id.
