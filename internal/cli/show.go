@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -68,6 +67,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(jobspec.IsTask(summary), "Task", jobspec.Label(summary))
 	s.addIf(summary.Comment != "", "Comment", summary.Comment)
 	s.Add("User", summary.User)
+	s.addIf(spec.GetSubmittedBy() != "", "Submitted by", spec.GetSubmittedBy())
 	s.addIf(spec.GetAccount() != "", "Account", spec.GetAccount())
 	s.addIf(summary.Priority != 0, "Priority", fmt.Sprint(summary.Priority))
 	s.Add("State", jobspec.Word(summary.State))
@@ -105,11 +105,7 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 	for i, piece := range job.GetSpec().GetPieces() {
 		s.Add("", "")
 		s.Add(strings.TrimSpace(fmt.Sprint("Piece ", i, " ", piece.Name)), describeOption(job.Spec, piece))
-		others := piece.Or
-		if i < len(job.Asked) && jobspec.Undecided(job.Summary) {
-			others = slices.Delete(jobspec.Options(job.Asked[i]), int(piece.Alternative), int(piece.Alternative)+1)
-		}
-		for _, other := range others {
+		for _, other := range jobspec.OtherOptions(job, i) {
 			s.Add("  or", describeOption(job.Spec, other))
 		}
 		s.addIf(jobspec.Outlives(piece.OnNodeLoss), "  On node loss", jobspec.NodeLossWord(piece.OnNodeLoss))

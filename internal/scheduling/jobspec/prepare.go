@@ -57,6 +57,9 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	if refusal != nil {
 		settle(s, spec, call)
 	}
+	if spec.SubmittedBy = ""; spec.User != call.User {
+		spec.SubmittedBy = call.User
+	}
 	done := newSubmission(spec)
 	done.Refusal, done.recall, done.stated, done.fresh = refusal, request.Recall, stated, fresh
 	if request.Recall {

@@ -19,7 +19,7 @@ func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Sum
 		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
 		Comment: spec.Comment, Where: Where(spec), Choices: Choices(spec.Pieces), Limit: spec.Limit, Submitted: submitted,
 		Limits: Limits(spec, spec.Pieces), Urgent: spec.Urgent, Preemptible: spec.Preemptible,
-		Deadline: spec.Deadline, Reservation: spec.Reservation,
+		Deadline: spec.Deadline, Reservation: spec.Reservation, SubmittedBy: spec.SubmittedBy,
 	}
 }
 
@@ -139,4 +139,13 @@ func ShowEarlierSizes(s *tuttiv1.Summary, history []*tuttiv1.Event) {
 		}
 		return
 	}
+}
+
+// OtherOptions returns the ways in which one of a job's pieces could yet run, beside its present one.
+func OtherOptions(job *tuttiv1.Job, i int) []*tuttiv1.Piece {
+	piece := job.Spec.Pieces[i]
+	if i < len(job.Asked) && Undecided(job.Summary) {
+		return slices.Delete(Options(job.Asked[i]), int(piece.Alternative), int(piece.Alternative)+1)
+	}
+	return piece.Or
 }
