@@ -34,7 +34,7 @@ func (c *Client) completed(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1
 	if !jobspec.Singleton(spec) {
 		return spec, nil
 	}
-	jobs, err := c.List(ctx, Filter{User: cmp.Or(spec.User, c.User()), Schedulers: c.AllClusters(ctx), SkipEstimates: true, stopping: true})
+	jobs, err := c.List(ctx, Filter{User: cmp.Or(spec.User, c.User()), Schedulers: c.AllClusters(ctx), SkipEstimates: true, Stopping: true})
 	named := map[uint64]bool{}
 	for _, job := range jobs {
 		if id := cmp.Or(job.ArrayId, job.Id); job.Name == spec.Name && !named[id] {

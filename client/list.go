@@ -34,8 +34,8 @@ type Filter struct {
 	Partial bool
 	// Clusters, if any are named, does so for the workflows that can use none of them.
 	Clusters []string
-
-	stopping bool
+	// Stopping adds the finished jobs of which something may still be running, as in the grace of a cancel.
+	Stopping bool
 }
 
 // List returns the unfinished jobs: workflows, and then each cluster's. The
@@ -172,7 +172,7 @@ func gather[T any](ctx context.Context, c *Client, names []string, ask func(cont
 func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
 	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{
 		User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces, Partial: filter.Partial, Clusters: filter.Clusters,
-		Stopping: filter.stopping,
+		Stopping: filter.Stopping,
 	})
 	if gone := response.GetExpired(); len(gone) > 0 && filter.Expired == nil {
 		return nil, s.lastWord(jobspec.ExpiredError(gone[0]), false)

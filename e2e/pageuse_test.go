@@ -65,7 +65,7 @@ func TestPageFindsAFinishedJobByName(t *testing.T) {
 	p.awaitText("#job-title", fmt.Sprint(last))
 	p.awaitText("#job .badge", "cancelled")
 	p.search("other" + kb.Enter)
-	p.awaitText("#rows", "no job with exactly that name")
+	p.awaitText("#lookup", "no job with exactly that name")
 }
 
 func TestPageSaysThatItsCredentialIsRevoked(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -39,6 +40,8 @@ type row struct {
 	Reason    string  `json:"reason"`
 	Comment   string  `json:"comment,omitempty"`
 	Marks     marks   `json:"marks,omitempty"`
+	// Stopping marks a job that has been told to stop, and still has its nodes.
+	Stopping bool `json:"stopping,omitempty"`
 	// Reservation names the one that it runs in.
 	Reservation string `json:"reservation,omitempty"`
 	// Limits has each piece's, if they differ. Limit is then the longest.
@@ -64,6 +67,7 @@ func rowOf(job *tuttiv1.Summary) row {
 		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
 		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices, Limits: job.Limits,
 		Marks: marksOfJob(job), Reservation: term.Escape(job.Reservation),
+		Stopping: job.State == tuttiv1.State_STATE_RUNNING && strings.HasPrefix(job.Reason, "stopping"),
 	}
 	if jobspec.IsTask(job) {
 		r.Task = jobspec.Label(job)
@@ -90,13 +94,14 @@ func fetchListing(ctx context.Context, c *client.Client, name string) (l listing
 	if err != nil {
 		return l, 0, err
 	}
-	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}, Partial: true})
+	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}, Partial: true, Stopping: true, Expired: func([]*tuttiv1.Expired) {}})
 	if err != nil {
 		return l, 0, err
 	}
 	rows := make([]row, len(jobs))
 	for i, job := range jobs {
 		rows[i] = rowOf(job)
+		rows[i].Stopping = rows[i].Stopping || jobspec.Finished(job.State)
 	}
 	var packed bytes.Buffer
 	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
@@ -138,14 +143,28 @@ type detail struct {
 }
 
 type piece struct {
+	option
 	Name     string  `json:"name"`
 	Marks    marks   `json:"marks,omitempty"`
-	Cluster  string  `json:"cluster"`
-	Count    int32   `json:"count"`
-	Need     string  `json:"need"`
 	Nodes    string  `json:"nodes"`
 	Started  float64 `json:"started"`
 	ExitCode int32   `json:"exit_code"`
+	// Or has the alternatives that a waiting job could take instead.
+	Or []option `json:"or,omitempty"`
+}
+
+// An option is one way in which a piece could run.
+type option struct {
+	Cluster string `json:"cluster"`
+	Count   int32  `json:"count"`
+	// Most is the top of a range of sizes.
+	Most  int32   `json:"most,omitempty"`
+	Need  string  `json:"need"`
+	Limit float64 `json:"limit"`
+}
+
+func optionOf(spec *tuttiv1.JobSpec, asked *tuttiv1.Piece) option {
+	return option{asked.Cluster, asked.Nodes, asked.MaxNodes, term.Escape(site.Need(asked).String()), jobspec.LimitOf(spec, asked)}
 }
 
 type event struct {
@@ -170,10 +189,14 @@ func detailOf(job *tuttiv1.Job) detail {
 		if i < len(job.Runs) {
 			run = job.Runs[i]
 		}
-		d.Pieces = append(d.Pieces, piece{
-			Name: asked.Name, Marks: marksOfPiece(asked, run), Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String()),
+		p := piece{
+			option: optionOf(job.Spec, asked), Name: asked.Name, Marks: marksOfPiece(asked, run),
 			Nodes: run.GetNodes(), Started: run.GetStarted(), ExitCode: run.GetExitCode(),
-		})
+		}
+		for _, other := range jobspec.OtherOptions(job, i) {
+			p.Or = append(p.Or, optionOf(job.Spec, other))
+		}
+		d.Pieces = append(d.Pieces, p)
 	}
 	for _, e := range job.History {
 		d.History = append(d.History, event{e.At, term.Escape(e.Text), e.Start})

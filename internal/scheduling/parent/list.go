@@ -26,6 +26,9 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	if err := p.lobby.CheckSought(others...); err != nil {
 		return err
 	}
+	if request.Stopping && len(request.Ids) == 0 {
+		others = slices.Sorted(maps.Keys(p.running.dying))
+	}
 	var lost []lostLink
 	for _, l := range p.links {
 		// A partner may be away for good, which must not cost everyone their listings.

@@ -7,7 +7,8 @@ import { allClusters, get, labelOf, piecesOf, Refusal, seconds, site } from "./s
 import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
- * @typedef {{name: string, marks?: string[], cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
+ * @typedef {{cluster: string, count: number, most?: number, need: string, limit: number}} Option
+ * @typedef {Option & {name: string, marks?: string[], nodes: string, started: number, exit_code: number, or?: Option[]}} Piece
  * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, after?: string, grace?: number,
  *   deadline?: number, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
@@ -64,6 +65,12 @@ function starts(job) {
   ];
 }
 
+/** @param {Option} option */
+const sizeOf = ({ count, most = 0 }) => (most > count ? `${format.number(count)} to ${format.count(most, "node")}` : format.count(count, "node"));
+
+/** @param {Option} option */
+const alternative = (option) => [`or ${option.cluster}`, [sizeOf(option), option.need, `for ${format.duration(option.limit)}`].filter(Boolean).join(" · ")];
+
 /** @param {Detail} job */
 function facts(job) {
   const coupled = job.pieces.length > 1;
@@ -83,13 +90,13 @@ function facts(job) {
     ["Grace", job.grace && format.duration(job.grace)],
     ["Ended", job.ended && format.time(job.ended)],
     ["Exit code", job.exit_code !== undefined && `${job.exit_code}`],
-    ...job.pieces.map((piece, i) => [piece.cluster, [
-      piece.name, format.count(piece.count, "node"), piece.need, job.limits && `for ${format.duration(job.limits[i])}`, piece.nodes,
+    ...job.pieces.flatMap((piece, i) => [[piece.cluster, [
+      piece.name, sizeOf(piece), piece.need, (job.limits || piece.or) && `for ${format.duration(job.limits?.[i] ?? piece.limit)}`, piece.nodes,
       ...(piece.marks ?? []),
       coupled && piece.started && `started at T${piece.started < job.start ? "−" : "+"}${Math.abs(piece.started - job.start).toFixed(3)} s`,
       job.ends?.[i] && `ended at ${format.time(job.ends[i])}`,
       coupled && piece.exit_code && `exit code ${piece.exit_code}`,
-    ].filter(Boolean).join(" · ")]),
+    ].filter(Boolean).join(" · ")], ...(piece.or ?? []).map(alternative)]),
   ].flatMap(([label, value]) => (value ? [el("dt", "", `${label}`), el("dd", "", `${value}`)] : []));
 }
 
@@ -97,8 +104,10 @@ function facts(job) {
 function describe(job) {
   const history = job.history.map(({ at, text, start }) =>
     el("li", "", el("time", "", format.time(at)), el("span", "", start ? `${text}: T=${format.time(start)}` : text)));
+  // Only the listing knows whether a job that has ended has left its nodes.
+  const listed = site.schedulers[job.id % 1000]?.jobs.find((each) => each.id === job.id && each.state === job.state);
   return [
-    el("h3", "", badge(job, !site.lost && !last.failed && seconds() - last.at < LIFE), el("span", "", job.name)),
+    el("h3", "", badge({ ...job, stopping: job.stopping || listed?.stopping }, !site.lost && !last.failed && seconds() - last.at < LIFE), el("span", "", job.name)),
     el("p", "", ...marksOf(job)),
     el("p", "reason", job.reason),
     el("dl", "", ...facts(job)),

@@ -72,10 +72,11 @@ function spansOf(cluster, until, now) {
   const spans = [];
   for (const job of cluster.jobs.concat(site.schedulers[0].jobs)) {
     if (!job.start || job.start > until || job.state === "waiting") continue;
-    const kind = isWorkflow(job) && job.state === "running" ? "coupled" : job.state;
+    const state = job.stopping ? "running" : job.state;
+    const kind = isWorkflow(job) && state === "running" ? "coupled" : state;
     const whole = isWorkflow(job) || job.state === "promised";
     for (const [limit, nodes] of nodesOn(job, cluster.told.name)) {
-      spans.push({ from: job.start, until: Math.max(job.start + limit, now + 0.001), nodes, whole, of: { kind, job, limit, label: job.name || labelOf(job) } });
+      spans.push({ from: job.start, until: Math.max(job.stopping ? 0 : job.start + limit, now + 0.001), nodes, whole, of: { kind, job, limit, label: job.name || labelOf(job) } });
     }
   }
   const reserved = (site.schedulers[0].told.upkeep.reserved ?? []).map((each) => idleSlots(each, cluster.told.name, spans, until));

@@ -2,7 +2,7 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { get, isWorkflow, labelOf, Refusal, site } from "./site.js";
+import { get, isWorkflow, labelOf, Refusal, site, stateOf } from "./site.js";
 import { reveal } from "./timeline.js";
 import { choose, ID, isNamed, matches, redraw, remember, SWITCHES, view } from "./view.js";
 
@@ -19,7 +19,7 @@ const columns = [
   { title: "ID", key: (job) => job.id, show: labelOf, width: 26 },
   { title: "Name", key: (job) => job.name, width: 40, yields: true },
   { title: "User", key: (job) => job.user, width: 20, yields: true },
-  { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
+  { title: "State", key: stateOf, show: (job) => badge(job, job.from.current), width: "100px" },
   { title: "Where", key: (job) => (job.state === "waiting" && job.choices) || job.where, width: 48, yields: true },
   { title: "Limit", key: (job) => job.limit, show: (job) => (job.limits ?? [job.limit]).map((limit) => format.duration(limit)).join("+"), width: 24, yields: true },
   { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: 30 },
@@ -36,8 +36,8 @@ const found = { key: "", jobs: /** @type {Job[]} */ ([]) };
 
 /** @param {import("./site.js").Row} job @param {boolean} current */
 export function badge(job, current) {
-  if (!current) return el("span", "badge stale", `was ${job.state}`);
-  return el("span", `badge ${job.state === "running" && isWorkflow(job) ? "coupled" : job.state}`, job.state);
+  if (!current) return el("span", "badge stale", `was ${stateOf(job)}`);
+  return el("span", `badge ${stateOf(job) === "running" && isWorkflow(job) ? "coupled" : stateOf(job)}`, stateOf(job));
 }
 
 /** @param {import("./site.js").Row} job */
@@ -100,6 +100,8 @@ export function renderQueue() {
   const inSight = jobs.slice(first, first + fit).map((job, i) => rowOf(job, first + i));
   const whole = site.schedulers.length > 0 && site.schedulers.every((each) => each.current);
   fill(rows, ...(jobs.length ? inSight : [el("p", "", hint(whole))]));
+  fill(byId("lookup"), lookup.said);
+  byId("lookup").hidden = !lookup.said;
   grid.ariaRowCount = `${jobs.length + 1}`;
   grid.setAttribute("aria-activedescendant", rows.querySelector("[aria-selected=true]")?.id ?? "");
   const total = format.count(sorted.jobs.length, "job");
@@ -109,9 +111,18 @@ export function renderQueue() {
 
 const idSought = () => (ID.test(search.value.trim()) ? search.value.trim() : "");
 
-const nameSought = () => search.value.replace(/(^|\s)(user|account|state):\S*/gi, "").trim().replace(/^name:/i, "");
+const FIELD = /(?:^|\s)(user|account|state):(\S*)/gi;
 
-const userSought = () => search.value.match(/(?:^|\s)user:(\S+)/i)?.[1] ?? (view.mine ? site.user : "");
+const nameSought = () => search.value.replace(FIELD, "").trim().replace(/^name:/i, "");
+
+/** All that narrows the queue narrows the history too. */
+function historySought() {
+  const query = new URLSearchParams({ name: nameSought() });
+  if (view.mine) query.append("user", site.user);
+  if (view.workflows) query.append("workflows", "");
+  for (const [, field, value] of search.value.matchAll(FIELD)) query.append(field.toLowerCase(), value);
+  return query;
+}
 
 /** @param {Job} job */
 const isSought = (job) => job.name === nameSought();
@@ -122,21 +133,23 @@ let lookup = { said: "" };
 /** @param {boolean} whole */
 function hint(whole) {
   if (idSought()) return "Press Enter to look that id up, in case the job has finished.";
-  if (nameSought()) return lookup.said || "Nothing listed matches. Press Enter to look for a finished job with that name.";
+  if (nameSought()) return lookup.said ? "Nothing listed matches." : "Nothing listed matches. Press Enter to look for a finished job with that name.";
   return whole ? "No jobs." : "No jobs are known.";
 }
 
-/** With no such job in the history, the first that is listed will do. */
+/** If the history is known to have no such job, the first that is listed will do. An answer gives way to any job that was chosen meanwhile. */
 async function chooseFinished() {
   const mine = (lookup = { said: "Looking…" });
+  const { chosen } = view;
+  const wanted = () => mine === lookup && view.chosen === chosen;
   redraw();
   try {
-    const id = await get(`finished?${new URLSearchParams({ name: nameSought(), user: userSought() })}`, 15_000);
+    const id = await get(`finished?${historySought()}`, 15_000);
     mine.said = `Job ${id} was the last with that name to finish, as of ${format.time(site.now())}.`;
-    if (mine === lookup) choose(id);
+    if (wanted()) choose(id);
   } catch (error) {
     mine.said = error instanceof Refusal ? error.message : "The search got no answer.";
-    if (mine === lookup && found.jobs.length) enter(0);
+    if (wanted() && error instanceof Refusal && error.status === 404 && found.jobs.length) enter(0);
   }
   mine.said += " For more, run tutti history.";
   redraw();

@@ -4,7 +4,7 @@
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
  *   limit: number, submitted: number, start: number, reason: string, comment?: string, choices?: string, likely?: number, latest?: number,
- *   silent?: string, last_word?: number, ends?: number[], limits?: number[], marks?: string[], reservation?: string}} Row
+ *   silent?: string, last_word?: number, ends?: number[], limits?: number[], marks?: string[], reservation?: string, stopping?: boolean}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
  * @typedef {{version: number, age: number, life: number, error: string, refused: boolean, barred: boolean}} Freshness
  * @typedef {{nodes?: number, busy?: number, down?: number, attributes?: {slices?: number}}} NodeClass
@@ -56,6 +56,9 @@ export const piecesOf = (job) => job.where.split("+").map((piece) => piece.split
 
 /** The parent also has the ordinary jobs that have a choice. @param {Row} job */
 export const isWorkflow = (job) => job.where.includes("+");
+
+/** A job that has been told to stop is shown so for as long as it has its nodes. @param {Row} job */
+export const stateOf = (job) => (job.stopping ? "stopping" : job.state);
 
 /** The id by which the commands name a job. @param {Row} job */
 export const labelOf = (job) => job.task ?? `${job.id}`;
@@ -155,7 +158,12 @@ async function load(scheduler, asked, changed) {
   try {
     /** @type {Job[]} */
     const jobs = await get(`jobs/${encodeURIComponent(name)}`, 60_000);
-    for (const job of jobs) job.from = scheduler;
+    const listedAt = asked - listing.age + site.offset;
+    for (const job of jobs) {
+      job.from = scheduler;
+      // Agents enforce limits by themselves, and a scheduler hears only of the end.
+      job.stopping ||= job.state === "running" && job.start + job.limit < listedAt;
+    }
     scheduler.jobs = jobs;
     scheduler.listed = { version: listing.version, at: asked - listing.age };
     site.version++;

@@ -4,7 +4,7 @@ import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
 import { lanesUntil } from "./lanes.js";
 import { Frame } from "./paint.js";
-import { allClusters, labelOf, Remote, site } from "./site.js";
+import { allClusters, labelOf, Remote, site, stateOf } from "./site.js";
 import { choose, isNamed, matches, redraw, view } from "./view.js";
 
 const SPANS = [120, 600, 3600, 21600, 86400, 259200, 604800];
@@ -101,7 +101,7 @@ function renderTip() {
   if (!pointer || !box) return;
   const { job, limit = 0, label } = box.span.of;
   const lines = job
-    ? [[labelOf(job), job.user, (job.from.current ? "" : "was ") + job.state, ...(job.marks ?? [])].join(" · "),
+    ? [[labelOf(job), job.user, (job.from.current ? "" : "was ") + stateOf(job), ...(job.marks ?? [])].join(" · "),
       `${job.where} · ${format.start(job)} for ${format.duration(limit)}`, job.reason]
     : (box.span.of.lines ?? []);
   fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));

@@ -1,6 +1,6 @@
 // What the user has asked to see, which the plan and the queue share.
 
-import { isWorkflow, site } from "./site.js";
+import { isWorkflow, site, stateOf } from "./site.js";
 
 /** A job's id, or a task's as in 17001_4. */
 export const ID = /^\d{1,15}(_\d{1,10})?$/;
@@ -67,10 +67,10 @@ function has(job, at) {
   const word = view.words[at];
   const field = FIELDS.find((each) => word.startsWith(each) && word[each.length] === ":");
   if (field) {
-    const words = `${field}:${job[field].trim()}`.toLowerCase().split(/\s+/);
+    const words = `${field}:${field === "state" ? stateOf(job) : job[field].trim()}`.toLowerCase().split(/\s+/);
     return words.every((each, i) => view.words[at + i] === each) ? words.length : 0;
   }
-  job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.choices, job.reason, job.comment, job.marks].join(" ").toLowerCase();
+  job.text ??= [job.id, job.task, job.name, job.user, job.account, stateOf(job), job.where, job.choices, job.reason, job.comment, job.marks].join(" ").toLowerCase();
   return job.text.includes(word) ? 1 : 0;
 }
 
