@@ -101,7 +101,7 @@ var readings = map[string]reading{
 		"prepare =": isExcerpt, "tutti output": needsTheirJob, "srun -p": needsPerson, "tutti exec": needsTheirJob,
 	}},
 	"docs/monitoring.md": {notRun: map[string]string{
-		"tutti credential": needsMachines, "curl": needsMachines, "scrape_configs:": isExcerpt, "groups:": isExcerpt,
+		"tutti credential": needsMachines, "curl": needsMachines, "rule_files:": isExcerpt,
 	}},
 	"docs/site-file.md": {notRun: map[string]string{
 		"[policy]": isExcerpt, "[policy.users]": isExcerpt, "[[account]]": isExcerpt, "[[cluster.agent]]": isExcerpt,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 	"tutti/internal/text/units"
 	"tutti/internal/upkeep/admin"
@@ -54,7 +55,8 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		if err != nil {
 			return err
 		}
-		rows, lacks, err := backup.Take(cmd.Context(), admin.Caller{Credential: credential}, s, text, args[0])
+		caller := admin.Caller{Credential: credential}
+		rows, lacks, err := backup.Take(cmd.Context(), caller, s, text, args[0])
 		if err != nil {
 			return err
 		}
@@ -63,6 +65,8 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 			return exitError{fmt.Errorf("it lacks %s, so keep your last whole backup. Only `tutti restore --group` takes this one\n%w",
 				units.Count(len(lacks), "scheduler"), errors.Join(lacks...)), exitFailure}
 		}
+		// A replica that misses this only reports an older backup than the others do.
+		caller.Each(cmd.Context(), caller.Replicas(), endpoint.BackedUpPath, []byte("{}"), func([]byte) error { return nil })
 		return nil
 	}
 	return cmd

@@ -56,6 +56,8 @@ const RevokedReplicasPath = "/revoked-replicas"
 const (
 	RevocationsPath = "/revocations"
 	BackupPath      = "/backup"
+	// BackedUpPath takes a POST once a whole backup has been written. It is new in format 8.
+	BackedUpPath = "/backed-up"
 	// SiteFilePath answers a GET with the site file that the replica started from. It is new in format 5.
 	SiteFilePath = "/site-file"
 	// SiteTimePath answers a GET with site time there, in nanoseconds since 1970. It is new in format 7.

@@ -43,6 +43,9 @@ func (d *daemon) newMonitor(api *gateway.Gateway) *monitor {
 		prometheus.Labels{"scheduler": d.Site.GroupName(d.Addr.Group), "replica": strconv.Itoa(d.Addr.Replica)}, registry)
 	labelled.MustRegister(newCollector(m), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	labelled.MustRegister(api.Metrics()...)
+	labelled.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "backup_age_seconds", Help: "The time since this replica heard that a whole backup had been written.",
+	}, d.home.BackupAge))
 	if d.Addr.Group == core.ParentGroup {
 		m.starts = newStarts(labelled)
 	}

@@ -49,6 +49,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
+	api.Admin("POST "+endpoint.BackedUpPath, func(http.ResponseWriter, *http.Request) error { return d.home.NoteBackup() })
 	api.Admin("GET "+endpoint.SiteFilePath, d.serveSiteFile)
 	api.Admin("GET "+endpoint.SiteTimePath, d.serveSiteTime)
 	server := d.newServer(api)

@@ -32,6 +32,21 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 	if v.caller.Admin && owner != "" {
 		user = owner
 	}
+	answers, err := g.await(ctx, v, l, user, requests...)
+	if err != nil {
+		return nil, err
+	} else if answers == nil {
+		return nil, g.shed(ctx, user)
+	}
+	info, _ := connect.CallInfoForServerContext(ctx)
+	for _, a := range answers {
+		g.metrics.countFailure(a.err)
+	}
+	return answers, g.unserved(answers, info.ResponseHeader())
+}
+
+// await puts requests in a user's line. It returns no answers if they were shed.
+func (g *Gateway) await(ctx context.Context, v *visit, l *lane, user string, requests ...proto.Message) ([]answer, error) {
 	var (
 		answers = make([]answer, len(requests))
 		calls   = make([]*core.Call, len(requests))
@@ -65,13 +80,9 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 		return nil, ctx.Err()
 	case ok := <-served:
 		if !ok {
-			return nil, g.shed(ctx, user)
+			return nil, nil
 		}
-		info, _ := connect.CallInfoForServerContext(ctx)
-		for _, a := range answers {
-			g.metrics.countFailure(a.err)
-		}
-		return answers, g.unserved(answers, info.ResponseHeader())
+		return answers, nil
 	}
 }
 

@@ -63,7 +63,7 @@ func (m metrics) countFailure(err error) {
 
 // Metrics returns the gateway's collectors.
 func (g *Gateway) Metrics() []prometheus.Collector {
-	return []prometheus.Collector{g.metrics.latency, g.metrics.refusals, g.metrics.expiry}
+	return []prometheus.Collector{g.metrics.latency, g.metrics.refusals, g.metrics.expiry, &stuckJobs{gateway: g}}
 }
 
 // Monitor serves a path to every credential, including those that may do nothing else.
