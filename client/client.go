@@ -47,6 +47,13 @@ func Open(path string) (*Client, error) {
 	return c, nil
 }
 
+// With returns a client for a credential that is in memory, as Tutti's own processes have. It reads and writes no file.
+func With(credential *pki.Credential) *Client {
+	c := &Client{directory: directory{credential: credential, revoked: knownRevoked(credential.Revoked)}}
+	c.adopt(credential.Directory)
+	return c
+}
+
 // Close releases the client's connections, and notes the leaders for the next client
 // in a hidden file beside the credential. Calls must have returned.
 func (c *Client) Close() {

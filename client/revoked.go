@@ -47,6 +47,11 @@ func recallRevoked(credentialPath string, list *pki.Revocations) *revokedReplica
 	return r
 }
 
+// knownRevoked has no file.
+func knownRevoked(list *pki.Revocations) *revokedReplicas {
+	return &revokedReplicas{list: list, asked: map[string]bool{"": true, list.ReplicaDigest(): true}}
+}
+
 func (r *revokedReplicas) merge(from io.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(from, maxRevoked))
 	if err == nil {
@@ -68,7 +73,9 @@ func (r *revokedReplicas) hear(from *scheduler, replica int, digest string) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.asked[digest] = err == nil
-		r.save()
+		if r.path != "" {
+			r.save()
+		}
 	})
 }
 

@@ -22,8 +22,11 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke [NAME...]",
 		Short: "Revoke the credentials of a user or a process",
 		Long: `Revoke ends every credential that has been issued so far to a user, an admin or a
-process, on open connections too. NAME may also be the file of one of them. Jobs stay
-as they are, and "tutti credential" can issue a new credential in the same name.
+process, on open connections too. NAME may also be the file of one of them. "tutti
+credential" can issue a new credential in the same name.
+
+It holds the jobs that a user owns, or has submitted for others as an admin, until an
+admin releases them. Those that are running go on, and it lists them.
 
 It succeeds only if every replica confirms. Without a name, it asks them all again.
 Run it where the site was created, because it needs that folder's authority.pem.`,
@@ -32,6 +35,7 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	flags := addDirFlag(cmd)
 	process := cmd.Flags().Bool("process", false, "each NAME must be a replica or an agent")
 	unlisted := cmd.Flags().Bool("unlisted", false, "a NAME may have got its credential from an earlier version, or another copy of the authority")
+	keep := cmd.Flags().Bool("keep-jobs", false, "hold no job, as when a credential is only being replaced")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		dir, s, err := flags.readNumbered()
 		if err != nil {
@@ -56,7 +60,11 @@ Run it where the site was created, because it needs that folder's authority.pem.
 		if !*unlisted {
 			strangers = checkIssued(dir, names, holders)
 		}
-		return errors.Join(revoke(cmd, dir, s, authority, holders), strangers)
+		err = revoke(cmd, dir, s, authority, holders)
+		if !*keep {
+			err = errors.Join(err, holdJobsOf(cmd, authority, holders))
+		}
+		return errors.Join(err, strangers)
 	}
 	return cmd
 }
