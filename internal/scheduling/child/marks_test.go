@@ -57,3 +57,22 @@ func TestTheParentIsToldOfWhateverAJobMustNotForget(t *testing.T) {
 	wantTold("a cancel", 15)
 	wantTold("an end", 25)
 }
+
+func TestTheParentIsToldOfEachCancelWithItsAnswer(t *testing.T) {
+	r, told := newRig(t), uint64(0)
+	later := spec("u", 1, 60, 60)
+	later.Begin = r.host.Time.Seconds() + 1000
+	for i, id := range []uint64{r.submit(later), r.submit(later), r.submit(later)} {
+		at, before := 10+0.1*float64(i), told
+		r.until(at)
+		r.heard = nil
+		call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: id})
+		r.until(at + 0.001)
+		for _, m := range r.heard {
+			told = max(told, m.GetJobNews().GetProgress())
+		}
+		if told == before {
+			t.Errorf("cancel %d was answered, and only this cluster knows of it", i+1)
+		}
+	}
+}

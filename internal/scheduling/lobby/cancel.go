@@ -56,7 +56,7 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "only_queued takes no array: name the tasks of %d", id)
 	}
 	return func() {
-		l.noteProgress()
+		l.noteDecision()
 		if unfinished {
 			l.host.Cancel(id, cancelledBy(by.user))
 		} else if a := l.arrays[id]; a != nil {

@@ -173,6 +173,9 @@ type Lobby struct {
 	// marking is pending while the neighbours have yet to be told of some progress. They were last at markedAt, or the term began then.
 	marking  timers.Timer
 	markedAt core.Time
+	// prompting is the same for a decision, which they are not told of before promptFrom.
+	prompting  timers.Timer
+	promptFrom core.Time
 
 	fence   restoreFence
 	setback setback
@@ -244,7 +247,7 @@ func (l *Lobby) Load(key core.Key, value []byte) error {
 
 // Start follows the last Load.
 func (l *Lobby) Start() {
-	l.markedAt = l.env.Now()
+	l.markedAt, l.promptFrom = l.env.Now(), l.env.Now().Add(markEvery)
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		a := l.arrays[id]
 		l.countArray(a, 1)

@@ -20,6 +20,9 @@ const (
 	// before it has heard of that. LossShown is how long a loss is warned of.
 	markEvery = marksPatience + 500*time.Millisecond
 	lossShown = units.Day
+	// A person's cancel or hold waits only for promptGap since the last, and goes at once to the first promptGroups.
+	promptGap    = 10 * time.Millisecond
+	promptGroups = 3
 )
 
 func markKey(group int) core.Key { return core.NumberKey(markTable, uint64(group)) }
@@ -30,7 +33,7 @@ func (l *Lobby) markOf(group int) *rows.LobbyMark {
 	return mark
 }
 
-// progress only grows. It passes the last job number by no more than one in each markEvery, so a restore's jump passes it too.
+// progress only grows. It passes the last job number by no more than one in each promptGap, so a restore's jump passes it too.
 func (l *Lobby) progress() uint64 {
 	return max(l.markOf(l.group).Progress, l.host.LastID()/core.MaxGroups)
 }
@@ -41,16 +44,33 @@ func (l *Lobby) noteProgress() {
 		return
 	}
 	l.timers.Set(&l.marking, max(l.env.Now(), l.markedAt.Add(markEvery)), func() {
-		mark := l.markOf(l.group)
-		mark.Progress, l.markedAt = l.progress()+1, l.env.Now()
-		l.env.Put(markKey(l.group), mark)
-		for group := range l.site.Groups() {
-			if group != l.group && group == l.toward(group) {
-				l.host.Tell(group, &wire.JobNews{Last: l.host.LastID(), Progress: mark.Progress})
-			}
-		}
-		l.tellAgents()
+		l.markedAt = l.env.Now()
+		l.mark(l.site.Groups())
 	})
+}
+
+// noteDecision is that for a person's cancel or hold, of which word leaves with the answer.
+func (l *Lobby) noteDecision() {
+	if l.noteProgress(); l.prompting.Pending() || l.env.Faultless() {
+		return
+	}
+	l.timers.Set(&l.prompting, max(l.env.Now(), l.promptFrom), func() {
+		l.promptFrom = l.env.Now().Add(promptGap)
+		l.mark(min(l.site.Groups(), 1+promptGroups))
+	})
+}
+
+// mark tells of more progress, to the agents and to any neighbour among the first so many groups.
+func (l *Lobby) mark(groups int) {
+	mark := l.markOf(l.group)
+	mark.Progress = l.progress() + 1
+	l.env.Put(markKey(l.group), mark)
+	for group := range groups {
+		if group != l.group && group == l.toward(group) {
+			l.host.Tell(group, &wire.JobNews{Last: l.host.LastID(), Progress: mark.Progress})
+		}
+	}
+	l.tellAgents()
 }
 
 func (l *Lobby) tellAgents() {

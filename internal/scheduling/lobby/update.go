@@ -157,7 +157,7 @@ func (l *Lobby) checkHold(c *rows.Change, named uint64, ids []uint64) error {
 }
 
 func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
-	l.noteProgress()
+	l.noteDecision()
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	t.Hold = hold
