@@ -160,6 +160,8 @@ type FleetRun struct {
 	Vacancies []*FleetVacancy `protobuf:"bytes,220,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	// RestartBy is set until a script that must start again has, and says when the run stops waiting for that.
 	RestartBy int64 `protobuf:"varint,221,opt,name=restart_by,json=restartBy,proto3" json:"restart_by,omitempty"`
+	// RestartAsked is when its owner last asked for that.
+	RestartAsked int64 `protobuf:"varint,8300,opt,name=restart_asked,json=restartAsked,proto3" json:"restart_asked,omitempty"`
 	// Restored is set from a restore until its script is heard to be running. It may have finished since the backup.
 	Restored bool `protobuf:"varint,740,opt,name=restored,proto3" json:"restored,omitempty"`
 	// LeadNode is where that script last ran, and script_restarts counts the orders to start it again.
@@ -543,6 +545,13 @@ func (x *FleetRun) GetVacancies() []*FleetVacancy {
 func (x *FleetRun) GetRestartBy() int64 {
 	if x != nil {
 		return x.RestartBy
+	}
+	return 0
+}
+
+func (x *FleetRun) GetRestartAsked() int64 {
+	if x != nil {
+		return x.RestartAsked
 	}
 	return 0
 }
@@ -1730,7 +1739,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf6\x0e\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x9c\x0f\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1785,7 +1794,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +
 	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
 	"\n" +
-	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12\x1b\n" +
+	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12$\n" +
+	"\rrestart_asked\x18\xec@ \x01(\x03R\frestartAsked\x12\x1b\n" +
 	"\brestored\x18\xe4\x05 \x01(\bR\brestored\x12\x1c\n" +
 	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
 	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
