@@ -157,6 +157,8 @@ func (f *Fleet) restore(s *share) {
 		f.giveUpLeftBehind(s)
 	case f.mayOrderAgain(s):
 		f.orderAgain(s)
+	case f.missedRestart(s):
+		f.afterLooks(s, f.restartAfresh)
 	case !s.neverOrdered():
 		f.afterLooks(s, f.lose)
 	case f.restoreUnordered(s):

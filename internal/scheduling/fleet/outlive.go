@@ -155,41 +155,9 @@ func (f *Fleet) leave(s *share, why rows.FleetLeave) {
 	f.announceSoon(r)
 }
 
-// restartByOwner stops all that a run with a script is running, and starts the script again on the same nodes. One
-// that has yet to start, or is being started again already, is left to that.
-func (f *Fleet) restartByOwner(r *Run) {
-	if r.script != nil && !r.row.Task.NoRequeue && r.Status.Started != 0 && !r.over() && r.row.RestartBy == 0 {
-		f.tellOf(r, f.env.Now(), "stopped its script, to start it again")
-		f.restart(r, f.dueAfter(r, int64(f.env.Now())))
-	}
-}
-
-func (f *Fleet) restart(r *Run, due int64) {
-	if r.row.RestartBy == 0 {
-		r.row.RestartBy, r.row.LeadNode, r.row.ScriptWaited = due, r.lead.row.Nodes[0], r.awaitsCue()
-		r.row.Farewell = nil
-	}
-	for _, s := range r.shares {
-		if !s.hasLeft() && !s.row.Kept && s.mayStart() {
-			f.leave(s, restarted)
-		}
-	}
-	f.forShares(r, urgent, f.stopIfLeft)
-}
-
-// stopIfLeft allows a share all of its grace, unless its run has a loss to make good.
-func (f *Fleet) stopIfLeft(s *share) {
-	switch {
-	case !s.hasLeft():
-	case s.run.makesGoodALoss():
-		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_NODE_FAILURE)
-	default:
-		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_CANCELLED)
-	}
-}
-
 // hearLeaving takes an agent's account of a share, and reports whether that has left its run.
 func (f *Fleet) hearLeaving(s *share, state *wire.ShareState) bool {
+	f.hearOwnExit(s, state)
 	r, ended := s.run, state.Phase == wire.ShareState_PHASE_ENDED
 	failed := state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && !state.Killed && state.Detail != jobspec.CutShort && !f.stoppedWithSite(s, state)
 	misfired := state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.joining() && !s.hasLeft()

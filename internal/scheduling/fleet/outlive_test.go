@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -70,18 +69,49 @@ func TestAScriptThatStartsAgainKeepsTheTimeThatItWasFrozen(t *testing.T) {
 	}
 }
 
-func TestAPieceStartsAgainThoughAnotherNodesOrderWentToAnAgentThatHasRestarted(t *testing.T) {
-	if err := restartUnderAnOrder(t, 1); err != nil {
-		t.Error(err)
+func TestAPieceStartsAgainThoughAnOrderWentToAnAgentThatHasRestarted(t *testing.T) {
+	for node := range int32(2) {
+		for _, away := range []time.Duration{time.Second, 30 * time.Second} {
+			if err := restartUnderAnOrder(t, node, away); err != nil {
+				t.Errorf("with node %d away for %v, %v", node, away, err)
+			}
+		}
 	}
 }
 
-func TestKnownAPieceIsRequeuedIfItsNewScriptsOrderWentToAnAgentThatHasRestarted(t *testing.T) {
-	knownbug.Expect(t, "5700", restartUnderAnOrder(t, 0))
+func TestAnExitThatNoOrderToRestartHadReachedIsNoTimeout(t *testing.T) {
+	for name, c := range map[string]struct {
+		exit, back time.Duration
+		code       int32
+		want       wire.Outcome
+	}{
+		"before the request, heard past the limit":  {4 * time.Second, 20 * time.Second, 0, completed},
+		"before the request, heard in time":         {4 * time.Second, time.Second, 0, completed},
+		"a failure before the request":              {4 * time.Second, 20 * time.Second, 1, failed},
+		"after the request, heard past the limit":   {9 * time.Second, 20 * time.Second, 0, nodeFailure},
+		"after the request, heard in time to start": {9 * time.Second, 3 * time.Second, 0, 0},
+		"none before the limit":                     {0, 20 * time.Second, 0, timedOut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			plot{limit: 15 * time.Second, exit: c.exit, code: c.code}.begin(w, withActors(w))
+			w.pass(2 * time.Second)
+			w.cut(w.hosts[0])
+			w.pass(6 * time.Second)
+			w.do(func(f *Fleet) { f.restartByOwner(f.Run(job1)) })
+			w.pass(c.back)
+			w.failOver()
+			w.connectAll()
+			w.pass(time.Second)
+			if got := w.status(job1); got.Outcome != c.want || (got.Ended == 0) != (c.want == 0) || got.ExitedWithZero {
+				t.Errorf("it is %v, want %v", got, c.want)
+			}
+		})
+	}
 }
 
 // restartUnderAnOrder restarts a piece, and then a node's agent while its new order is on its way.
-func restartUnderAnOrder(t *testing.T, node int32) error {
+func restartUnderAnOrder(t *testing.T, node int32, away time.Duration) error {
 	w := newWorld(t, newCluster(2, 1, 1))
 	a, h := withActors(w)[node], w.hosts[node]
 	w.launch(job1, scriptFor(time.Hour), 2)
@@ -96,6 +126,7 @@ func restartUnderAnOrder(t *testing.T, node int32) error {
 	h.hangUp()
 	w.pass(time.Second)
 	w.cut(h)
+	w.pass(away - time.Second)
 	a = &actor{w: w, host: h, cast: a.cast}
 	(*a.cast)[node], h.agent = a, agent.New(h.env, w.cluster, h.number, a)
 	w.connect(h)

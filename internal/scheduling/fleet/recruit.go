@@ -197,7 +197,8 @@ func (r *Run) mendBy() core.Time {
 	for _, v := range r.row.Vacancies {
 		due = min(due, core.Time(v.Due))
 	}
-	if r.mending() && !slices.ContainsFunc(r.shares, func(s *share) bool { return !s.hasLeft() && !s.row.Kept && s.mayStart() }) {
+	runs := func(s *share) bool { return !s.hasLeft() && !s.row.Kept && s.mayStart() || s.awaitsRestart() }
+	if r.mending() && !slices.ContainsFunc(r.shares, runs) {
 		due = min(due, r.workEnds())
 	}
 	return due
@@ -384,8 +385,7 @@ func (f *Fleet) restoreUnordered(s *share) bool {
 // mayOrderAgain reports whether a share that its agent lacks was to stand by for a script that starts again, and still has time to.
 // Its order went to an agent that has since restarted, and no step can have reached it.
 func (f *Fleet) mayOrderAgain(s *share) bool {
-	standsBy := s.joining() && s.run.row.Scripted && !s.row.Lead && s.row.Recruit.Replaces == nil && !s.hasLeft() && !s.run.over()
-	return standsBy && !s.neverOrdered() && f.stayedUp(s) && s.agent.reading() < core.Time(s.row.Window.Closes)
+	return f.missedRestart(s) && !s.row.Lead && s.agent.reading() < core.Time(s.row.Window.Closes)
 }
 
 // orderAgain does not await the arming, since the script has begun. A node that is no longer prepared refuses.
@@ -413,7 +413,7 @@ func (f *Fleet) redateChanges(r *Run, move func(...*int64)) {
 	for _, v := range r.row.Vacancies {
 		v.Due = min(v.Due, latest)
 	}
-	move(&r.row.ScriptBegan)
+	move(&r.row.ScriptBegan, &r.row.RestartAsked)
 	for _, s := range r.shares {
 		if s.row.Recruit != nil {
 			move(&s.row.Recruit.Start)
