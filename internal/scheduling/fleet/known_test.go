@@ -23,21 +23,3 @@ func TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain(t *testing.
 	}
 	knownbug.Expect(t, "E1: a completion on a silent machine", wrong)
 }
-
-func TestKnownAPieceWithAChoiceThatCompletesWhileAllAreCutOffRunsAgainWithNoLook(t *testing.T) {
-	w := newWorld(t, newCluster(2, 1, 1))
-	plot{piece: true, limit: time.Minute, exit: 10 * time.Second}.begin(w, withActors(w))
-	w.pass(2 * time.Second)
-	w.fleet.runs[job1].row.Task.Where = "ash:1"
-	w.cut(w.hosts[0])
-	w.cut(w.hosts[1])
-	w.pass(time.Hour)
-	w.connect(w.hosts[1])
-	w.pass(time.Second)
-	end := []*wire.RunStatus{w.status(job1)}
-	var wrong error
-	if end[0].Ended != 0 && end[0].Fence == 0 && jobspec.Decide(false, jobspec.Attempt{Outcome: end[0].Outcome, Runs: end, Work: end}).Fate == jobspec.RunsAgain {
-		wrong = errors.New("it has completed, and may run again before any machine has looked for its receipt")
-	}
-	knownbug.Expect(t, "T28-7", wrong)
-}

@@ -21,6 +21,7 @@ import (
 
 // giveUp stops waiting for a share that may be running until stopped.
 func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
+	s.noteFolder()
 	left := f.outlive(s, presumed)
 	f.writeOff(s)
 	s.row.GivenUp, s.row.Fence, s.row.Started = int64(f.env.Now()), int64(stopped), s.started

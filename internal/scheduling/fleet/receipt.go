@@ -47,13 +47,10 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 }
 
 // awaitsLooks reports whether a lost share must keep a fence that has passed, because there was no leader to
-// ask in time, or nobody to be asked. Only a job with a choice, which another cluster could repeat, does not wait for somebody.
+// ask in time, or nobody to be asked.
 func (f *Fleet) awaitsLooks(s *share) bool {
 	r, late := s.run, f.env.Now().Sub(s.nextLook)
-	switch {
-	case s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || len(f.agents) == 1:
-		return false
-	case r.row.Task.Where != "" && f.Settled() && f.hearing.inReach == 0:
+	if s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || len(f.agents) == 1 && s.agent.state != present {
 		return false
 	}
 	return s.asks < lookers || late < 0 || late > staleLooks
@@ -74,7 +71,7 @@ func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 }
 
 // mayHaveReceipt reports whether the share may have left one that would spare its job another run.
-func (s *share) mayHaveReceipt() bool { return s.leavesReceipt() && s.agent.state != present }
+func (s *share) mayHaveReceipt() bool { return s.leavesReceipt() && (s.agent.state != present || s.leftBehind()) }
 
 func (s *share) leavesReceipt() bool {
 	r := s.run
@@ -85,7 +82,7 @@ func (s *share) leavesReceipt() bool {
 func (s *share) lacked() bool { return s.lackedAt != 0 && s.lackedAt == s.agent.welcomedAt }
 
 // untold reports whether only a receipt can tell of the share.
-func (s *share) untold() bool { return s.agent.state == silent || s.lacked() }
+func (s *share) untold() bool { return s.agent.state == silent || s.lacked() || s.agent.state == present && s.leftBehind() }
 
 // lookForReceipt reports whether any agent could be asked.
 func (f *Fleet) lookForReceipt(s *share) bool {
@@ -117,7 +114,7 @@ func (f *Fleet) lookAtOnce(s *share) {
 // worthLooks reports whether a share may have left a receipt that has not been looked for.
 func (s *share) worthLooks() bool {
 	sought := s.lackedAt != 0 || s.row.GivenUp != 0 && s.row.Fence == 0
-	return !sought && s.leavesReceipt() && s.started && !s.hasLeft() && !s.run.pastCaring()
+	return !sought && s.leavesReceipt() && !s.hasLeft() && !s.run.pastCaring()
 }
 
 // hearInventory puts off each loss that the agent has only inferred, since the script may have completed and its record not say so.
@@ -183,7 +180,7 @@ func (f *Fleet) SeekReceipts(nodes []int32) (sought bool) {
 	return sought
 }
 
-// noteFolder comes before a silent share is given up, after which its run may drop the script.
+// noteFolder comes before a share is given up, after which its run may drop the script.
 func (s *share) noteFolder() {
 	if s.runsScript() {
 		s.row.Folder = agent.FolderOf(s.run.script)

@@ -3,6 +3,9 @@ package fleet
 import (
 	"testing"
 	"time"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 func TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat(t *testing.T) {
@@ -36,17 +39,67 @@ func TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat(t *testing.T)
 	}
 }
 
-func TestOnlyAPieceWithAChoiceLosesItsFenceWhileNobodyCanLookForItsReceipt(t *testing.T) {
-	for _, where := range []string{"", "ash:1"} {
-		w := newWorld(t, newCluster(2, 1, 1))
-		plot{piece: true, limit: time.Minute}.begin(w, withActors(w))
-		w.pass(2 * time.Second)
-		w.fleet.runs[job1].row.Task.Where = where
-		w.cut(w.hosts[0])
-		w.cut(w.hosts[1])
-		w.pass(time.Hour)
-		if fenced := w.status(job1).Fence != 0; fenced != (where == "") {
-			t.Errorf("with the choice %q, fenced is %v", where, fenced)
-		}
+// A finder sees the working folder of an actor, and so its receipt.
+type finder struct {
+	stubborn
+	of *actor
+}
+
+func (f *finder) FindReceipt(_ *wire.Receipt, found func(*wire.ShareState)) {
+	if f.of.state.Outcome == completed {
+		found(f.of.state)
+	} else {
+		found(nil)
+	}
+}
+
+// bootFinder gives a machine a new agent, with an empty folder.
+func (w *world) bootFinder(h *host, of *actor, machine uint64) {
+	w.cut(h)
+	h.agent = agent.New(h.env, w.cluster, h.number, &finder{of: of})
+	h.agent.SetMachine(machine)
+	w.connect(h)
+}
+
+func TestAPieceWithAChoiceThatCompletesWhileAllAreCutOffWaitsForALook(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{piece: true, limit: time.Minute, exit: 10 * time.Second}.begin(w, actors[:1])
+	w.pass(2 * time.Second)
+	w.fleet.runs[job1].row.Task.Where = "ash:1"
+	w.cut(w.hosts[0])
+	w.cut(w.hosts[1])
+	if w.pass(time.Hour); w.status(job1).Fence == 0 {
+		t.Fatal("it may run again, and nobody has looked for its receipt")
+	}
+	w.bootFinder(w.hosts[1], actors[0], 0)
+	w.pass(firstLook)
+	w.wantEnded(job1, completed)
+}
+
+func TestAReceiptIsFoundHoweverItsAgentReturns(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard   time.Duration
+		machine uint64
+	}{
+		"with an empty folder":                {time.Second, 0},
+		"with no word yet of the start":       {0, 0},
+		"on another machine":                  {time.Second, 1},
+		"on another, with no word of a start": {0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			actors := withActors(w)
+			plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors[:1])
+			w.pass(c.heard)
+			w.cut(w.hosts[0])
+			w.pass(10 * time.Second)
+			w.bootFinder(w.hosts[1], actors[0], 0)
+			w.bootFinder(w.hosts[0], actors[0], c.machine)
+			for w.status(job1).Ended == 0 || w.status(job1).Fence != 0 {
+				w.pass(time.Second)
+			}
+			w.wantEnded(job1, completed)
+		})
 	}
 }

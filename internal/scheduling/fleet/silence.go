@@ -117,7 +117,6 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		due = max(due, f.leftAloneUntil(s))
 	}
 	if now >= due {
-		s.noteFolder()
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))
 		return core.Never
 	}
