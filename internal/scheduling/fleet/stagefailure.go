@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -11,7 +12,7 @@ import (
 )
 
 // The end of a stage-in is judged as a script's is. Only the command's own failure is the job's. A node
-// that fails leaves the berth, and a launch that fails has an inquiry.
+// that fails, or was out of touch while the command ran, leaves the berth, and a launch that fails has an inquiry.
 
 // mostInterruptions is how often a job's stage-in may lose nodes before it is held, since it may be what fells them.
 const mostInterruptions = 5
@@ -21,6 +22,10 @@ func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
 	end, p := steps.Failure, &f.agents[f.agentOf(n)-1]
 	switch {
 	case steps.Step != unstaged:
+		return
+	case end.GetRan() && !jobspec.Lost(end.Outcome) && f.wasSilentSince(p, core.Time(end.Started)):
+		// The cut may be why it failed. Unlike a script, it can simply run again.
+		f.judgeStageIn(b, n, "it failed, and its node had been out of touch: "+steps.Trouble, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 		return
 	case !end.GetMisfired() || b.task.Script == nil:
 		f.judgeStageIn(b, n, steps.Trouble, end)
@@ -40,6 +45,11 @@ func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
 	if end = f.inquire(s, &inquiry{end: end, launch: launch, closed: closed}); end != nil {
 		closed(end)
 	}
+}
+
+// wasSilentSince reports whether an agent has come back from a silence since a time on its own clock.
+func (f *Fleet) wasSilentSince(p *peer, t core.Time) bool {
+	return p.silentSince != 0 && f.siteTime(p, t) < p.welcomedAt
 }
 
 func (f *Fleet) judgeStageIn(b *Berth, n int32, trouble string, end *wire.ShareState) {
