@@ -71,7 +71,9 @@ func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 }
 
 // mayHaveReceipt reports whether the share may have left one that would spare its job another run.
-func (s *share) mayHaveReceipt() bool { return s.leavesReceipt() && (s.agent.state != present || s.leftBehind()) }
+func (s *share) mayHaveReceipt() bool {
+	return s.leavesReceipt() && (s.agent.state != present || s.leftBehind())
+}
 
 func (s *share) leavesReceipt() bool {
 	r := s.run
@@ -82,7 +84,9 @@ func (s *share) leavesReceipt() bool {
 func (s *share) lacked() bool { return s.lackedAt != 0 && s.lackedAt == s.agent.welcomedAt }
 
 // untold reports whether only a receipt can tell of the share.
-func (s *share) untold() bool { return s.agent.state == silent || s.lacked() || s.agent.state == present && s.leftBehind() }
+func (s *share) untold() bool {
+	return s.agent.state == silent || s.lacked() || s.agent.state == present && s.leftBehind()
+}
 
 // lookForReceipt reports whether any agent could be asked.
 func (f *Fleet) lookForReceipt(s *share) bool {

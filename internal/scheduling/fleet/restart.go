@@ -41,7 +41,9 @@ func (f *Fleet) stopIfLeft(s *share) {
 }
 
 // awaitsRestart reports whether the share has the script that is to start again, and is not known to have ended.
-func (s *share) awaitsRestart() bool { return s.row.Leave == restarted && s == s.run.lead && s.mayStart() }
+func (s *share) awaitsRestart() bool {
+	return s.row.Leave == restarted && s == s.run.lead && s.mayStart()
+}
 
 // hearOwnExit takes word that such a script has exited before any order to stop reached it. As ever, the first event
 // decides: an exit that came before the request stands. A later one gives way to a restart, or to another attempt if the word is too late for that.
