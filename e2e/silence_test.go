@@ -281,6 +281,7 @@ func TestFenceCostsNoJobInAnOutage(t *testing.T) {
 	s.eventually("the thaw", func() bool { return len(s.ticksOf(1)) > len(frozen)+100 })
 	s.touch("end")
 	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	ran := frozen[len(frozen)-1].Sub(frozen[0]).Seconds()
-	s.wantCharge(job, 2*(ran+10), 2*(ran+20))
+	thawed := s.ticksOf(1)[len(frozen):]
+	ran := (frozen[len(frozen)-1].Sub(frozen[0]) + thawed[len(thawed)-1].Sub(thawed[0])).Seconds()
+	s.wantCharge(job, 2*ran, 2*(ran+8))
 }
