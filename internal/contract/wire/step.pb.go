@@ -314,7 +314,9 @@ type Layout struct {
 	// Places has an entry for each piece of which there is word.
 	Places []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
 	// Wish is the most that the processes below this watchdog have asked for. It comes with a refusal too.
-	Wish          Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
+	Wish Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
+	// Reached has the other pieces whose machines have answered this one during the run.
+	Reached       []int32 `protobuf:"varint,831,rep,packed,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Layout) GetWish() Wish {
 		return x.Wish
 	}
 	return Wish_WISH_UNSPECIFIED
+}
+
+func (x *Layout) GetReached() []int32 {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
 }
 
 // Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
@@ -1171,9 +1180,14 @@ type Joining struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Piece int32                  `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
 	// Nodes and hosts have an entry for each of its nodes, and node_of a position in them for each of its tasks.
-	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	NodeOf        []int32  `protobuf:"varint,4,rep,packed,name=node_of,json=nodeOf,proto3" json:"node_of,omitempty"`
+	Nodes  []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Hosts  []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	NodeOf []int32  `protobuf:"varint,4,rep,packed,name=node_of,json=nodeOf,proto3" json:"node_of,omitempty"`
+	// Cpus has an entry for each of its nodes.
+	Cpus []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	// Caller is the node of its srun. Pieces at other sites try their routes to that at these addresses.
+	Caller        string   `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Addresses     []string `protobuf:"bytes,7,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1246,27 @@ func (x *Joining) GetHosts() []string {
 func (x *Joining) GetNodeOf() []int32 {
 	if x != nil {
 		return x.NodeOf
+	}
+	return nil
+}
+
+func (x *Joining) GetCpus() []int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return nil
+}
+
+func (x *Joining) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Joining) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -2098,7 +2133,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
 	"\x03env\x18\x02 \x01(\fR\x03env\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\x88\x02\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xa3\x02\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
@@ -2106,7 +2141,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x12*\n" +
 	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12%\n" +
-	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\"\xd0\x01\n" +
+	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x19\n" +
+	"\areached\x18\xbf\x06 \x03(\x05R\areached\"\xd0\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
@@ -2175,12 +2211,15 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x17\n" +
 	"\anode_of\x18\x03 \x03(\x05R\x06nodeOf\x12\x1a\n" +
-	"\bprograms\x18\x04 \x03(\x05R\bprograms\"d\n" +
+	"\bprograms\x18\x04 \x03(\x05R\bprograms\"\xae\x01\n" +
 	"\aJoining\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x17\n" +
-	"\anode_of\x18\x04 \x03(\x05R\x06nodeOf\"G\n" +
+	"\anode_of\x18\x04 \x03(\x05R\x06nodeOf\x12\x12\n" +
+	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\x1c\n" +
+	"\taddresses\x18\a \x03(\tR\taddresses\"G\n" +
 	"\x06Joined\x12+\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x13.tutti.wire.JoiningR\x06pieces\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xf1\x04\n" +
