@@ -159,6 +159,7 @@ func FileOf(dir, name string) string {
 func (r *reader) parts(name, script string, given []part) []part {
 	words, foreign := r.header(name, script)
 	directives, _ := r.scan(words, fromScript)
+	r.doubtIDs(name, script)
 	environment := r.environment()
 	hoist(given)
 	parts := make([]part, max(len(given), len(directives)))
