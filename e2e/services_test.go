@@ -15,6 +15,7 @@ import (
 	"tutti/internal/frontend/slurm"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // typed runs a line in a shell that has tutti and Slurm's commands, and returns all that it printed.
@@ -198,6 +199,16 @@ func TestPiecesOfAWorldNumberTheirRanksTogether(t *testing.T) {
 	s.finish(s.submitFile("", `world = true | command = "srun sleep 600 2>&1 |tee left"`, `name = "quitter" | world = true | command = "timeout -s KILL 1 srun sleep 600; true"`), tuttiv1.State_STATE_COMPLETED)
 	if got := s.read("left"); !strings.Contains(got, "the step of piece quitter has left the MPI world") {
 		s.Errorf("the other step printed %q", got)
+	}
+}
+
+func TestThePiecesOfAWorldNameOneFirstNode(t *testing.T) {
+	s := newSite(t)
+	const member = `world = true | command = "srun sh -c 'echo $SLURM_JOB_NODELIST $SLURM_JOB_NUM_NODES $SLURM_JOB_CPUS_PER_NODE >list$SLURM_PROCID'"`
+	job := s.finish(s.submitFile("", member, member), tuttiv1.State_STATE_COMPLETED)
+	want := hostlist.Compress([]string{job.Runs[0].Nodes, job.Runs[1].Nodes}) + " 2 4(x2)"
+	if first, second := s.read("list0"), s.read("list1"); first != want || second != want {
+		t.Errorf("the ranks were told %q and %q, want %q", first, second, want)
 	}
 }
 

@@ -57,8 +57,24 @@ func TestSrunHeedsSlurmsUmaskOutsideAStep(t *testing.T) {
 }
 
 func TestSrunExportsAQuotedValueWhole(t *testing.T) {
-	newSite(t).wantPrinted("-p ash -N1", map[string]string{
-		`srun '--export=ALL,LIST="a,b=1,c",NEXT=2' sh -c 'echo $LIST $NEXT $b'`: `"a,b=1,c" 2`,
+	s := newSite(t)
+	s.wantPrinted("-p ash -N1", map[string]string{
+		`srun '--export=ALL,LIST="a,b=1,c",NEXT=2' sh -c 'echo $LIST $NEXT $b'`:   `"a,b=1,c" 2`,
+		`srun --export="ALL,'LIST=a,b=1',\"NEXT=2\"" sh -c 'echo $LIST $NEXT $b'`: "a,b=1 2",
+	})
+	s.wantPrinted(`-p ash -N1 --export="ALL,'LEVELS=500,850'"`, map[string]string{"echo $LEVELS": "500,850"})
+}
+
+// Slurm 24.11 and 26.05 print the same, but for the warning's line.
+func TestATaskIsToldOfItsOwnStep(t *testing.T) {
+	const builds = `for b in old new; do mkdir -p $b; printf '#!/bin/sh\necho %s' $b >$b/model; chmod +x $b/model; done; PATH=$PWD/old:$PATH; `
+	newSite(t).wantPrinted("-p ash -N2 --exclusive --ntasks-per-node=1 -J job", map[string]string{
+		builds + `for e in PATH=$PWD/new ALL,PATH=$PWD/new PATH; do srun -N1 --export=$e model 2>/dev/null; done | xargs`: "new old old",
+		`L=1 srun -N1 --export=ALL,L=2 true 2>&1 | grep -c "Slurm would keep the caller's"`:                               "1",
+
+		`srun -n8 --ntasks-per-node=4 printenv SLURM_NTASKS_PER_NODE | uniq`:                                             "4",
+		`srun -J step printenv SLURM_JOB_NAME | uniq; srun printenv SLURM_JOB_NAME SLURM_CPUS_ON_NODE | sort -u`:         "step\n4\njob",
+		`srun -N1 -n1 -c2 printenv SLURM_CPUS_ON_NODE SLURM_TRES_PER_TASK; srun -N1 --exact printenv SLURM_CPUS_ON_NODE`: "2\ncpu=2\n1",
 	})
 }
 

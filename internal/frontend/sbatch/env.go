@@ -99,14 +99,14 @@ func (r *reader) exported(export setting) []string {
 	return append(env, "SLURM_SUBMIT_DIR="+r.Dir, "SLURM_SUBMIT_HOST="+host)
 }
 
-// SplitExport cuts at commas, but for those within quotes. Like Slurm, it keeps the quotes.
+// SplitExport cuts at commas, but for those within quotes. Like Slurm, it keeps all quotes but those around a whole item.
 func SplitExport(text string) (items []string) {
 	var quote rune
 	start := 0
 	for i, c := range text + "," {
 		switch {
 		case c == ',' && (quote == 0 || i == len(text)):
-			if item := strings.TrimLeft(text[start:i], " "); item != "" {
+			if item := unquoted(strings.TrimLeft(text[start:i], " ")); item != "" {
 				items = append(items, item)
 			}
 			start = i + 1
@@ -117,6 +117,13 @@ func SplitExport(text string) (items []string) {
 		}
 	}
 	return items
+}
+
+func unquoted(item string) string {
+	if last := len(item) - 1; last > 0 && item[0] == item[last] && (item[0] == '"' || item[0] == '\'') {
+		return item[1:last]
+	}
+	return item
 }
 
 // variables describes one part. Like Slurm, it leaves out what was not asked for.
@@ -153,7 +160,7 @@ func (o placement) variables(p part, clusters []string) []string {
 	if a.overcommit {
 		env = append(env, "SLURM_OVERCOMMIT=1")
 	}
-	return append(env, a.perTask()...)
+	return append(env, PerTask(a.cpusPerTask, a.gpusPerTask)...)
 }
 
 // repeated are the options whose values a script gets in a variable of the same name.
@@ -170,14 +177,14 @@ func (a *ask) tasksOn(piece *tuttiv1.Piece) int64 {
 	return cmp.Or(a.tasks, times(a.tasksPerNode, int64(piece.Nodes)))
 }
 
-// perTask says what each task asked for, in whichever options.
-func (a *ask) perTask() (env []string) {
+// PerTask says what each task asked for, in whichever options.
+func PerTask(cpus, gpus int64) (env []string) {
 	var each []string
-	if a.cpusPerTask > 0 {
-		each = append(each, fmt.Sprint("cpu=", a.cpusPerTask))
+	if cpus > 0 {
+		each = append(each, fmt.Sprint("cpu=", cpus))
 	}
-	if a.gpusPerTask > 0 {
-		each = append(each, fmt.Sprint("gres/gpu=", a.gpusPerTask))
+	if gpus > 0 {
+		each = append(each, fmt.Sprint("gres/gpu=", gpus))
 	}
 	if each != nil {
 		env = append(env, "SLURM_TRES_PER_TASK="+strings.Join(each, ","))

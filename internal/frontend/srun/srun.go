@@ -106,6 +106,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			return badInput, err
 		}
 		line.settle(env)
+		line.doubtExport(env)
 		if err := cmp.Or(line.readJobVariables(env, group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err
 		}
@@ -121,6 +122,7 @@ func (w *words) part(job *step.Job, group *step.Group) *step.Part {
 	for _, warning := range w.warnings {
 		job.Warn(warning)
 	}
+	w.tell()
 	w.Unjoined = func() { w.doubtWireUp(job.Warn) }
 	return &step.Part{Group: group, Request: &w.Request}
 }

@@ -22,6 +22,8 @@ import (
 type words struct {
 	step.Request
 	flags *pflag.FlagSet
+	// given has the text of each option on the line.
+	given map[string]string
 
 	nodes, include, exclude, distribution, groups, openMode, export, limit, mpi, job, gpuBind string
 
@@ -64,9 +66,13 @@ func parse(args []string) (*words, error) {
 
 // parseOptions reads a line that may lack its command.
 func parseOptions(args []string) (w *words, err error) {
-	w = &words{}
+	w = &words{given: map[string]string{}}
 	w.flags = newFlags(w)
-	if err := cmp.Or(w.flags.Parse(withPlainK(args)), w.refusal); err != nil {
+	err = w.flags.ParseAll(withPlainK(args), func(flag *pflag.Flag, value string) error {
+		w.given[flag.Name] = value
+		return w.flags.Set(flag.Name, value)
+	})
+	if err := cmp.Or(err, w.refusal); err != nil {
 		return nil, err
 	}
 	if w.flags.Changed("version") {
@@ -164,6 +170,9 @@ func (w *words) settle(env []string) {
 		return !all && !alwaysPassed(entry) && !slices.Contains(items, name)
 	})
 	w.Env = append(w.Env, assignments(items)...)
+	if path := jobenv.Value(w.Env, "PATH"); !all && path != "" { // As in Slurm, the caller's PATH decides beside ALL.
+		w.Path = path
+	}
 	w.GPUs.OnNode = min(jobenv.Count(env, "SLURM_GPUS_ON_NODE"), mostGPUs)
 }
 

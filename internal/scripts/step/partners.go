@@ -1,12 +1,10 @@
 package step
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -29,6 +27,8 @@ type partners struct {
 	// names says whom each link leads to, and others is how many pieces there are besides.
 	names  []string
 	others int
+	// pieces has what each brought, this one's too, in the order of their ranks.
+	pieces []*wire.Joining
 	// ranks stands for all of their tasks.
 	ranks *taskSet
 
@@ -57,17 +57,25 @@ func (j *Job) joinWorld(own *Part, tasks []*task) (*wire.World, []*task, error) 
 	})
 	hint := time.AfterFunc(absenceNoted, func() { j.Warn("still waiting for the other pieces of the MPI world to call srun") })
 	defer hint.Stop()
-	mine := &wire.Joining{Piece: order.Task.Piece}
+	addresses, err := p.awaitFar(order)
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot listen for the other pieces of the MPI world: %w", err)
+	}
+	mine := &wire.Joining{Piece: order.Task.Piece, Caller: jobenv.PlaceOfScript(order).Node, Addresses: addresses}
 	for _, t := range tasks {
 		if mine.NodeOf = append(mine.NodeOf, int32(t.NodeID)); t.local == 0 {
 			mine.Nodes, mine.Hosts = append(mine.Nodes, t.Node), append(mine.Hosts, own.hostOf(t.node))
+			mine.Cpus = append(mine.Cpus, own.layout.Roster.Cpus[t.node])
 		}
 	}
 	meet := p.call
 	if order.Task.Piece == slices.Max(order.Task.World) {
 		meet = p.receive
 	}
-	joined, err := meet(order, mine)
+	joined, err := meet(own.layout, mine)
+	if err == nil {
+		p.pieces, err = joined.Pieces, tryFar(order, joined)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot join the other pieces' MPI world: %w", err)
 	}
@@ -78,16 +86,17 @@ func (j *Job) joinWorld(own *Part, tasks []*task) (*wire.World, []*task, error) 
 }
 
 // call tries until it is answered, since the last piece may call srun much later, or be in its previous step.
-func (p *partners) call(order *wire.StartShare, mine *wire.Joining) (*wire.Joined, error) {
+func (p *partners) call(layout *wire.Layout, mine *wire.Joining) (*wire.Joined, error) {
+	order := layout.Order
 	last := int(slices.Max(order.Task.World))
 	for ; ; time.Sleep(redial) {
-		conn, err := Dial(context.Background(), EndpointOfPiece(order, last), math.MaxInt64)
+		conn, err := dialPiece(layout, int32(last))
 		if err != nil {
 			return nil, err
 		}
 		link, joined := NewLink(conn, conn), &wire.Joined{}
 		if link.Send(mine); link.Receive(joined) == nil {
-			p.links, p.closers, p.names = []*Link{link}, []io.Closer{conn}, []string{jobenv.PieceWord(order.Task, last)}
+			p.links, p.closers, p.names = []*Link{link}, append(p.closers, conn), []string{jobenv.PieceWord(order.Task, last)}
 			return joined, nil
 		}
 		conn.Close()
@@ -102,7 +111,8 @@ type arrival struct {
 }
 
 // receive is the last piece's side.
-func (p *partners) receive(order *wire.StartShare, mine *wire.Joining) (*wire.Joined, error) {
+func (p *partners) receive(layout *wire.Layout, mine *wire.Joining) (*wire.Joined, error) {
+	order := layout.Order
 	lock, err := Lock(EndpointOfPiece(order, int(mine.Piece)).Key)
 	if err != nil {
 		return nil, err

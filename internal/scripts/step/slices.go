@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/hostlist"
@@ -44,14 +45,16 @@ func (g *Group) gpusOf(node int32) jobenv.GPURange {
 	return jobenv.GPURange{First: int(g.firstGPUs[node]), Count: int(GPUsOn(g.layout, node))}
 }
 
-// apart makes names differ, as MPI libraries need. Two pieces may each have a slice that goes by the same machine's.
+// apart makes names differ before their first dots, where PMIx cuts them. Two pieces may each have a slice that goes by the same machine's.
 func apart(names []string) []string {
 	seen := make(map[string]bool, len(names))
 	for i, name := range names {
-		if seen[name] {
-			names[i] = fmt.Sprint(name, "-node", i)
+		short, _, _ := strings.Cut(name, ".")
+		domain := name[len(short):]
+		for seen[short] {
+			short = fmt.Sprint(short, "-node", i)
 		}
-		seen[name] = true
+		names[i], seen[short] = short+domain, true
 	}
 	return names
 }

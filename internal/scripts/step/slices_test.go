@@ -46,3 +46,10 @@ func TestEachTaskIsToldGPUsOfItsOwnSlice(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNodesOfAWorldDifferBeforeTheirFirstDots(t *testing.T) {
+	got := strings.Join(apart([]string{"n1.east", "n1-node2", "n1.west", "n1", "n2.west", "n2.west"}), " ")
+	if want := "n1.east n1-node2 n1-node2-node2.west n1-node3 n2.west n2-node5.west"; got != want {
+		t.Errorf("they are %q, want %q", got, want)
+	}
+}

@@ -33,6 +33,8 @@ type Request struct {
 	Input, Output, Error string
 	OpenMode             OpenMode
 	Label, Unbuffered    bool
+	// Exact has tasks told of only their step's CPUs on a node.
+	Exact bool
 	// KillOnBadExit stops the other tasks once one has failed.
 	KillOnBadExit bool
 	Limit         time.Duration
@@ -118,10 +120,11 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 	}
 	world := worldOf(parts, tasks)
 	if parts[0].Shared && world != nil {
-		if world, tasks, err = j.joinWorld(parts[0], tasks); err != nil {
+		world, tasks, err = j.joinWorld(parts[0], tasks)
+		defer j.partners.close()
+		if err != nil {
 			return 1, err
 		}
-		defer j.partners.close()
 	}
 	defaults, common := mpiDefaults(parts[0], tasks), j.stepVariables(parts, tasks)
 	for _, p := range parts {

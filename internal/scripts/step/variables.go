@@ -18,8 +18,8 @@ func (e *entries) set(value any, names ...string) {
 	}
 }
 
-// stepVariables are what every task of a step is told. As in Slurm, a step over several het
-// groups sees them as one job.
+// stepVariables are what every task of a step is told. As in Slurm, a step over several
+// pieces sees them as one job.
 func (j *Job) stepVariables(parts []*Part, tasks []*task) []string {
 	names, counts := nodesOf(tasks)
 	var env entries
@@ -30,17 +30,26 @@ func (j *Job) stepVariables(parts []*Part, tasks []*task) []string {
 	env.set(jobenv.Runs(counts), "SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE")
 	env.set(j.own.layout.Order.Setting.Host, "SLURM_LAUNCH_NODE_IPADDR")
 	env.set(fmt.Sprintf("%04o", parts[0].umask()), "SLURM_UMASK")
-	if len(parts) > 1 && !divided(parts) {
-		var all []string
-		var cpus []int32
-		for _, p := range parts {
-			all, cpus = append(all, p.names...), append(cpus, p.layout.Roster.Cpus...)
-		}
+	if all, cpus := j.spanned(parts); all != nil {
 		env.set(hostlist.Compress(all), "SLURM_JOB_NODELIST", "SLURM_NODELIST")
 		env.set(len(all), "SLURM_JOB_NUM_NODES")
 		env.set(jobenv.Runs(cpus), "SLURM_JOB_CPUS_PER_NODE")
 	}
 	return env
+}
+
+// spanned returns the nodes of a step over several pieces and their CPUs, in the order of its ranks, and otherwise nil.
+func (j *Job) spanned(parts []*Part) (nodes []string, cpus []int32) {
+	if j.partners != nil {
+		for _, piece := range j.partners.pieces {
+			nodes, cpus = append(nodes, piece.Nodes...), append(cpus, piece.Cpus...)
+		}
+	} else if len(parts) > 1 && !divided(parts) {
+		for _, p := range parts {
+			nodes, cpus = append(nodes, p.names...), append(cpus, p.layout.Roster.Cpus...)
+		}
+	}
+	return nodes, cpus
 }
 
 // variables are what all of a part's tasks are told. They inherit nothing that is true of their caller alone.
@@ -75,6 +84,10 @@ func (t *task) variables() []string {
 	env.set(t.local, "SLURM_LOCALID")
 	env.set(t.NodeID, "SLURM_NODEID")
 	env.set(strings.Join(*t.siblings, ","), "SLURM_GTIDS")
-	env.set(t.part.layout.Roster.Cpus[t.node], "SLURM_CPUS_ON_NODE")
+	cpus := int(t.part.layout.Roster.Cpus[t.node])
+	if t.part.Exact {
+		cpus = min(cpus, len(*t.siblings)*max(1, t.part.CPUsPerTask))
+	}
+	env.set(cpus, "SLURM_CPUS_ON_NODE")
 	return env
 }
