@@ -87,22 +87,35 @@ func (c *centre) wall(other *centre, end string) {
 	}
 }
 
+func (c *centre) start(machine int, account, role string) {
+	cmd := c.command(machine, account, "exec tutti "+role)
+	check(c, cmd.Start())
+	c.Cleanup(func() {
+		check(c, cmd.Process.Signal(syscall.SIGTERM))
+		check(c, cmd.Wait())
+	})
+}
+
 func (c *centre) up() {
 	c.admin("tutti init --site ../site.toml")
-	start := func(machine int, account, role string) {
-		cmd := c.command(machine, account, "exec tutti "+role)
-		check(c, cmd.Start())
-		c.Cleanup(func() {
-			check(c, cmd.Process.Signal(syscall.SIGTERM))
-			check(c, cmd.Wait())
-		})
-	}
 	c.Cleanup(func() { c.run(3, "root", "tutti down") })
 	for i := range 3 {
-		start(i, "tutti", fmt.Sprint("replica parent ", i+1))
-		start(i, "tutti", fmt.Sprint("replica ash ", i+1))
+		c.start(i, "tutti", fmt.Sprint("replica parent ", i+1))
+		c.start(i, "tutti", fmt.Sprint("replica ash ", i+1))
 	}
-	start(3, "root", "agent ash 1")
+	c.start(3, "root", "agent ash 1")
+}
+
+// partnerWith makes partners of two centres, of which only this one dials.
+func (c *centre) partnerWith(other *centre) {
+	other.admin(fmt.Sprintf("cat >theirs <<'END'\n%s\nEND\ntutti partner add theirs --timeout 1m", c.admin("tutti partner card ours --no-address >/dev/null; cat ours")))
+	c.admin(fmt.Sprintf("cat >theirs <<'END'\n%s\nEND\ntutti partner add theirs --timeout 1m", other.admin("tutti partner card ours >/dev/null; cat ours")))
+}
+
+func centresRoot(t *testing.T) string {
+	root := must(os.MkdirTemp("", "tutti-centres-"))(t) //nolint:usetesting // other accounts must reach it
+	t.Cleanup(func() { check(t, os.RemoveAll(root)) })
+	return root
 }
 
 // reaches lists the schedulers' ports at another centre that a machine can dial.
@@ -126,15 +139,13 @@ func TestBehindFirewallsTheModelRunsAcrossSitesThatShareNothing(t *testing.T) {
 	if n == nil {
 		return
 	}
-	root := must(os.MkdirTemp("", "tutti-centres-"))(t) //nolint:usetesting // other accounts must reach it
-	t.Cleanup(func() { check(t, os.RemoveAll(root)) })
+	root := centresRoot(t)
 	home, coast, sh := n.newCentre(root, "home", "alice", 61000), n.newCentre(root, "coast", "guest1", 62000), newShell(t)
 	home.wall(coast, "dport")
 	coast.wall(home, "sport")
 	home.up()
 	coast.up()
-	coast.admin(fmt.Sprintf("cat >theirs <<'END'\n%s\nEND\ntutti partner add theirs --timeout 1m", home.admin("tutti partner card ours --no-address >/dev/null; cat ours")))
-	home.admin(fmt.Sprintf("cat >theirs <<'END'\n%s\nEND\ntutti partner add theirs --timeout 1m", coast.admin("tutti partner card ours >/dev/null; cat ours")))
+	home.partnerWith(coast)
 	if got := []string{home.reaches(0, coast), home.reaches(3, coast), coast.reaches(0, home), coast.reaches(3, home)}; !slices.Equal(got, []string{fmt.Sprint(parentPort), "", "", ""}) {
 		t.Fatalf("the firewalls let through %q", got)
 	}

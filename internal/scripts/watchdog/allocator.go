@@ -27,6 +27,7 @@ type allocator struct {
 	lost func()
 	// compare answers the timing of the script's watchdog.
 	compare func(*wire.Timing) *wire.Timing
+	routes  *routes
 
 	mu      sync.Mutex
 	used    []int32      // the CPUs that steps have, by slot
@@ -48,8 +49,8 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func(), compare func(*wire.Timing) *wire.Timing) (*socket, error) {
-	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, compare: compare, gpus: map[gpu]bool{}, slots: map[string]int32{}}
+func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func(), compare func(*wire.Timing) *wire.Timing, r *routes) (*socket, error) {
+	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, compare: compare, routes: r, gpus: map[gpu]bool{}, slots: map[string]int32{}}
 	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
 
@@ -95,9 +96,10 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	}
 }
 
-// withNews adds what has been wished here, and which of a hetjob's pieces have been cancelled.
+// withNews adds what has been wished here, which pieces have answered, and which of a hetjob's pieces have been cancelled.
 func (a *allocator) withNews(layout *wire.Layout) *wire.Layout {
 	layout = &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Wish: wire.Wish(a.memory.wish.Load())}
+	layout.Reached = a.routes.reached()
 	if a.order.Task.Script.Hetjob {
 		layout.Cancelled = findCues(a.folder, a.memory).Cancelled
 	}

@@ -96,6 +96,18 @@ func (w *watchdog) tryPartners() []int32 {
 	})
 }
 
+// reached returns the other pieces whose machines have ever answered.
+func (r *routes) reached() (pieces []int32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for piece, had := range r.leads {
+		if slices.ContainsFunc(had, r.pieces.Answered) {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
 // findLeads returns the addresses of the machines that some pieces' scripts now have, and notes them.
 func (w *watchdog) findLeads(pieces []int32) (addresses []string) {
 	r := &w.routes

@@ -66,7 +66,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 		return err
 	}
 	lost := func() { w.events <- w.rules.CommandsKilled }
-	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost, w.compare); err != nil {
+	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost, w.compare, &w.routes); err != nil {
 		return err
 	}
 	if w.witness, err = openWitness(filepath.Base(spec.Scratch)); err != nil {
