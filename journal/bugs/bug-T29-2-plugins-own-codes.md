@@ -9,3 +9,5 @@
 **Still open.** The second kind. Taking every failed submission for a refusal would fail sound workflows in a long fault of the controller's, so the codes need sorting. That was not tried, for lack of time.
 
 **Test.** `TestPartsThatAPluginRefusesWithAnUncommonCodeFailAndStopNoOther` is expected to fail, with both harms. It gives the bridge the plain error that `slurmcli` makes of such a refusal, so a fix there must change the test's error too.
+
+**Closed** in [agreeing with real Slurm](../agreeing-with-slurm.md#one-rule-for-refusals).

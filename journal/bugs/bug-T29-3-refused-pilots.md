@@ -7,3 +7,5 @@
 **Not tried,** for lack of time: counting a workflow's holds that end so, and refusing its part once they span 10 minutes.
 
 **Test.** `TestAPartFailsIfSlurmTakesItsProbeAndRefusesItsPilot` is expected to fail.
+
+**Closed** in [agreeing with real Slurm](../agreeing-with-slurm.md#one-rule-for-refusals).

@@ -9,3 +9,5 @@
 **Still open.** A plug-in that changes jobs' names still causes the flood. All that the bridge and the reaper know of a job is its name.
 
 **Tests.** `TestBridgeWorksWithAPluginThatChangesFolders`. `TestBridgeFloodsNoQueueWhosePluginRenamesJobs` is expected to fail.
+
+**Closed** in [agreeing with real Slurm](../agreeing-with-slurm.md#one-rule-for-refusals).

@@ -13,3 +13,5 @@
 **Still open.** A new leader does not know its moved rank jobs at first, and submits some again. They are cancelled within seconds.
 
 **Tests.** `TestAMovedReceiptIsKnownAtOnceByItsComment` fails without the fix, and the tester's script now passes. `TestKnownAMovedRankJobIsDisownedUntilItsScriptIsRead` is expected to fail.
+
+**Closed** in [agreeing with real Slurm](../agreeing-with-slurm.md#one-rule-for-refusals).
