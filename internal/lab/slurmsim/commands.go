@@ -1,12 +1,10 @@
 package slurmsim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -15,7 +13,6 @@ import (
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/pilot"
 	"tutti/internal/text/hostlist"
-	"tutti/internal/text/units"
 )
 
 // Stranger is a user whom Slurm does not know.
@@ -23,29 +20,58 @@ const Stranger = "no-such-user"
 
 var _ bridge.Slurm = (*Cluster)(nil)
 
-// command does something for the bridge, if it can reach the controller.
-func (c *Cluster) command(do func() error) error {
+var errNoController = errors.New("unable to contact slurm controller")
+
+// command does something for the bridge with some calls, if it can reach the controller.
+func (c *Cluster) command(calls int, do func() error) error {
 	if !c.Up() || c.CutOff {
-		return errors.New("unable to contact slurm controller")
+		return errNoController
 	}
+	c.spend(calls, commandTime)
 	if err := do(); !c.Mute {
 		return err
 	}
 	return errors.New("socket timed out")
 }
 
+// changeReservation is such a command. It ends a pass of backfill, and calls for the main scheduler.
+func (c *Cluster) changeReservation(do func() error) error {
+	return c.command(1, func() error {
+		err := do()
+		if err == nil {
+			c.changes.reservations, c.Stats.ReservationChanges, c.batchWaits = c.changes.reservations+1, c.Stats.ReservationChanges+1, true
+		}
+		return err
+	})
+}
+
+// update is the same for a job, whose change ends no pass if bf_continue is set.
+func (c *Cluster) update(do func() error) error {
+	return c.command(updateCalls, func() error {
+		c.spend(0, commandTime)
+		c.changes.jobs, c.batchWaits = c.changes.jobs+1, true
+		return do()
+	})
+}
+
 // Scan implements bridge.Slurm. Nobody renames a job here.
 func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge.Scan, error) {
-	if err := c.command(func() error { return nil }); err != nil {
+	if err := c.command(scanCalls, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	s := &bridge.Scan{
-		Settings: bridge.Settings{LeadTime: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
-		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 100 << 20}},
+	c.spend(0, c.scanTime())
+	s := &bridge.Scan{Settings: c.Conf.Settings, Classes: c.Conf.Classes, Nodes: make([]bridge.Node, c.Nodes), Jobs: make([]bridge.Job, 0, len(c.jobs)+len(c.queue))}
+	s.ByArrival = s.ByArrival && c.Priorities == nil
+	if s.Classes == nil {
+		s.Classes = []site.Class{plainNode}
+		s.Classes[0].Count = c.Nodes
 	}
 	c.addPrograms(s)
 	for n, down := range c.down {
-		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down, Drained: c.drained[int32(n)]})
+		s.Nodes[n] = bridge.Node{Name: c.nodeName(int32(n)), Down: down, Drained: c.drained[int32(n)]}
+	}
+	for n, node := range c.Conf.Nodes {
+		s.Nodes[n].Class = node.Class
 	}
 	if slices.Contains(partitions, Upper) {
 		c.addUpper(s)
@@ -58,23 +84,10 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 	if s.LongestGrace = c.longestGrace(); slices.Contains(partitions, Urgent) {
 		c.addUrgent(s)
 	}
-	for _, j := range c.jobs {
-		if j.yields && j.State == bridge.Running {
-			j.Preemptible, j.Grace = j.Start.Add(c.ExemptTime), s.LongestGrace
-		}
-		if j.State == bridge.Queued && !c.withinLimits(&j) {
-			j.State = bridge.Deferred
-		}
-		if j.State == bridge.Completing && j.Verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
-			j.Verdict = 0
-		}
-		if j.State == bridge.Over {
-			j.Nodes = nil
-		} else if j.State < bridge.Running && j.ticket == nil {
-			j.Limits = c.limitsOf(j.owner)
-		}
+	for j := range c.everyJob {
 		if j.Label != "" || j.State != bridge.Over {
 			s.Jobs = append(s.Jobs, j.Job)
+			c.complete(&s.Jobs[len(s.Jobs)-1], j)
 		}
 	}
 	for _, r := range c.reservations {
@@ -83,18 +96,34 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 	return s, nil
 }
 
+// complete makes a copy of a job into what a scan shows of it.
+func (c *Cluster) complete(shown *bridge.Job, j *job) {
+	switch {
+	case j.State == bridge.Running && j.yields:
+		shown.Preemptible, shown.Grace = j.Start.Add(c.ExemptTime), c.longestGrace()
+	case j.State == bridge.Queued && !c.mayStart(j):
+		shown.State = bridge.Deferred
+	case j.State == bridge.Completing && j.Verdict != wire.Outcome_OUTCOME_NODE_FAILURE:
+		shown.Verdict = 0
+	case j.State == bridge.Over:
+		shown.Nodes = nil
+	}
+	if j.State < bridge.Running && j.ticket == nil {
+		shown.Limits = c.limitsOf(j.owner)
+	}
+}
+
 func (c *Cluster) places(list string) (nodes []int32) {
 	names, _ := hostlist.Expand(list) // An empty result is refused.
 	for _, name := range names {
-		n, _ := strconv.Atoi(strings.TrimPrefix(name, c.Name))
-		nodes = append(nodes, int32(n-1))
+		nodes = append(nodes, c.placeOf[name])
 	}
 	return nodes
 }
 
 // Reserve implements bridge.Slurm.
 func (c *Cluster) Reserve(r bridge.Reservation, user string) error {
-	return c.command(func() error { return c.reserve(r.Label, r, user) })
+	return c.changeReservation(func() error { return c.reserve(r.Label, r, user) })
 }
 
 // Book makes an admin's reservation.
@@ -121,7 +150,7 @@ func (c *Cluster) reserve(name string, r bridge.Reservation, user string) error 
 
 // Narrow implements bridge.Slurm.
 func (c *Cluster) Narrow(label, names string) error {
-	return c.command(func() error {
+	return c.changeReservation(func() error {
 		r := c.reservationNamed(label)
 		if r == nil {
 			return errors.New("requested reservation is invalid")
@@ -133,7 +162,7 @@ func (c *Cluster) Narrow(label, names string) error {
 
 // Unreserve implements bridge.Slurm. Like the real one, it says nothing if a job runs in it.
 func (c *Cluster) Unreserve(label string) error {
-	return c.command(func() error {
+	return c.changeReservation(func() error {
 		switch r := c.reservationNamed(label); {
 		case r == nil:
 			return errors.New("requested reservation is invalid")
@@ -149,29 +178,25 @@ func (c *Cluster) Unreserve(label string) error {
 func (c *Cluster) add(j job) uint64 {
 	c.lastID++
 	c.serial++
-	j.Name, j.Eligible = j.Label, c.now()
-	j.ID, j.serial, j.Count, j.Submitted, j.Priority = c.lastID, c.serial, 1, c.now(), math.MaxUint32-int64(c.lastID)
-	if c.Priorities != nil {
-		j.Priority = c.Priorities[j.owner]
+	j.Name, j.Eligible, j.association = j.Label, max(j.Eligible, c.now()), c.tree.user(cmp.Or(j.owner, "root"), j.account)
+	j.ID, j.serial, j.Count, j.Submitted = c.lastID, c.serial, 1, c.now()
+	j.Priority = c.priority(&j)
+	c.changes.jobs, c.batchWaits = c.changes.jobs+1, true
+	if j.State == bridge.Queued {
+		i, _ := slices.BinarySearchFunc(c.queue, &j, byRank)
+		c.queue = slices.Insert(c.queue, i, &j)
+	} else {
+		c.jobs = append(c.jobs, j)
 	}
-	c.jobs = append(c.jobs, j)
 	return j.ID
-}
-
-// Run queues an ordinary job, and returns its id, or zero if the controller is down.
-func (c *Cluster) Run(user string, nodes int, limit time.Duration, program Program) uint64 {
-	if !c.Up() {
-		return 0
-	}
-	return c.add(job{Job: bridge.Job{State: bridge.Queued, Size: nodes, Limit: limit}, owner: user, program: program})
 }
 
 // Submit implements bridge.Slurm.
 func (c *Cluster) Submit(s bridge.Submission) error {
-	return c.command(func() error {
+	return c.command(1, func() error {
 		j := job{
 			Job:   bridge.Job{Label: s.Label, User: s.User, Size: int(s.Size), Limit: s.Limit},
-			owner: s.User, reservation: s.Reservation, named: within(s.Partition, c.places(s.Names)), urgent: s.Partition == Urgent,
+			owner: s.User, account: c.accountOf(s.User, s.Account), reservation: s.Reservation, named: within(s.Partition, c.places(s.Names)), urgent: s.Partition == Urgent,
 		}
 		switch r := c.reservationNamed(s.Reservation); {
 		case s.User == Stranger:
@@ -191,15 +216,16 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 }
 
 func (c *Cluster) surroundings(s bridge.Submission, serial int) Surroundings {
+	t := c.taskOf(&job{serial: serial})
 	return Surroundings{
-		Node: c.nodeName(c.taskOf(&job{serial: serial}).nodes[0]),
+		Node: c.nodeName(t.nodes[0]), Nodes: c.HostList(t.nodes),
 		File: func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) },
 		RunsOn: func() bool {
 			j := c.bySerial(serial)
 			return c.Up() && j != nil && j.State == bridge.Running
 		},
 		Dead: func() (string, core.Time) {
-			if t := c.taskOf(&job{serial: serial}); t != nil && t.died != 0 {
+			if t.died != 0 {
 				return c.nodeName(t.dead), t.died
 			}
 			return "", 0
@@ -220,7 +246,7 @@ func (c *Cluster) file(s bridge.Submission, receipt *wire.PilotReceipt) pilot.Fi
 	case c.RefuseReceipts:
 		return pilot.Refused
 	}
-	c.add(job{Job: bridge.Job{Label: label, User: s.User, Size: int(s.Size), Limit: time.Minute, Receipt: receipt}, owner: s.User})
+	c.add(job{Job: bridge.Job{Label: label, User: s.User, Size: int(s.Size), Limit: time.Minute, Receipt: receipt}, owner: s.User, account: c.accountOf(s.User, s.Account)})
 	return pilot.Made
 }
 
@@ -234,7 +260,7 @@ func (c *Cluster) find(seen *bridge.Job) *job {
 
 // Cancel implements bridge.Slurm.
 func (c *Cluster) Cancel(seen *bridge.Job) error {
-	return c.command(func() error {
+	return c.command(1, func() error {
 		if j := c.find(seen); j != nil {
 			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
 		}
@@ -244,7 +270,7 @@ func (c *Cluster) Cancel(seen *bridge.Job) error {
 
 // Prolong implements bridge.Slurm.
 func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
-	return c.command(func() error {
+	return c.update(func() error {
 		j := c.find(seen)
 		if j == nil || j.State != bridge.Running {
 			return fmt.Errorf("job %d is not running", seen.ID)
@@ -285,7 +311,7 @@ func (c *Cluster) Suspend() (robbed string) {
 
 // KeepAlive implements bridge.Slurm.
 func (c *Cluster) KeepAlive(until core.Time, sponsor bridge.Submission) error {
-	return c.command(func() error {
+	return c.update(func() error {
 		if !slices.ContainsFunc(c.jobs, func(j job) bool { return j.Label == bridge.Pulse && j.State != bridge.Over }) {
 			c.add(job{Job: bridge.Job{Label: bridge.Pulse, Size: 1, Limit: time.Minute}})
 		}

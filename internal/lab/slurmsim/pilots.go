@@ -217,7 +217,7 @@ func (f *flight) Missing() (string, core.Time) {
 }
 
 func (f *flight) Witness(w *wire.Witness) {
-	w.At += int64(f.Clock.Now())
+	w.At, w.Nodes = w.At+int64(f.Clock.Now()), f.job.Nodes
 	switch w.Kind {
 	case wire.Witness_KIND_RUN_STARTED:
 		f.running = w

@@ -11,13 +11,13 @@ import (
 // Urgent is a partition of all the nodes, whose jobs preempt.
 const Urgent = "urgent"
 
-// preemptGap is how long Slurm waits before it looks at a job's victims again.
-const preemptGap = killWait + 10*time.Second
+// preemptGap is how long Slurm waits before it looks at a job's victims again: its default KillWait and 10 s.
+const preemptGap = 40 * time.Second
 
 // MakePreemptible puts a job that has just been queued in a partition with PreemptMode=CANCEL.
 func (c *Cluster) MakePreemptible(id uint64) {
-	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.ID == id }); i >= 0 {
-		c.jobs[i].yields = true
+	if j := c.byID(id); j != nil {
+		j.yields = true
 	}
 }
 

@@ -2,8 +2,8 @@ package slurmsim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -11,12 +11,26 @@ import (
 	"tutti/internal/scheduling/pilot"
 )
 
-// backfillDepth is how many jobs a pass plans.
-const backfillDepth = 500
+// everyJob goes through those that the controller lists.
+func (c *Cluster) everyJob(yield func(*job) bool) {
+	for i := range c.jobs {
+		if !yield(&c.jobs[i]) {
+			return
+		}
+	}
+	for _, j := range c.queue {
+		if !yield(j) {
+			return
+		}
+	}
+}
 
+// bySerial returns a job that is not in the queue, or nil.
 func (c *Cluster) bySerial(serial int) *job {
-	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.serial == serial }); i >= 0 {
-		return &c.jobs[i]
+	for i := range c.jobs {
+		if c.jobs[i].serial == serial {
+			return &c.jobs[i]
+		}
 	}
 	return nil
 }
@@ -35,64 +49,75 @@ func (c *Cluster) reservationNamed(name string) *reservation {
 	return nil
 }
 
-// A use is a time in which some nodes are taken.
-type use struct {
-	from, until core.Time
-	nodes       []int32
-}
-
-func (c *Cluster) running() (all []use) {
-	for _, j := range c.jobs {
-		if j.State == bridge.Running || j.State == bridge.Completing {
-			all = append(all, use{0, max(j.End, c.now().Add(time.Second)), j.Nodes})
+func (c *Cluster) nodesInService() nodeSet {
+	nodes := newNodeSet(c.Nodes)
+	for n, down := range c.down {
+		if !down {
+			nodes.add(int32(n))
 		}
 	}
-	return all
+	nodes.remove(slices.Collect(maps.Keys(c.drained))...)
+	return nodes
 }
 
-func (c *Cluster) reserved() (all []use) {
-	for _, r := range c.reservations {
-		all = append(all, use{r.From, r.Until, r.Nodes})
-	}
-	return all
-}
-
-// fit returns the first nodes on which a job could run from a time on, or nil.
-func (c *Cluster) fit(j *job, from core.Time, uses []use) (nodes []int32) {
-	taken := slices.Clone(c.down)
-	for _, u := range uses {
-		for _, n := range u.nodes {
-			taken[n] = taken[n] || u.from < from.Add(j.Limit) && from < u.until
+// dropReserved takes out of a set the nodes that are reserved within some time, and reports whether any reservation is.
+func (c *Cluster) dropReserved(nodes nodeSet, from, until core.Time) (found bool) {
+	for i := range c.reservations {
+		if r := &c.reservations[i]; r.From < until && from < r.Until {
+			nodes.remove(r.Nodes...)
+			found = true
 		}
 	}
-	for n := range taken {
-		if !taken[n] && !c.drained[int32(n)] {
-			nodes = append(nodes, int32(n))
-			if len(nodes) == j.Size {
-				return nodes
-			}
-		}
-	}
-	return nil
+	return found
 }
 
-func (c *Cluster) queue() (queue []*job) {
-	for i := range c.jobs {
-		if c.jobs[i].State == bridge.Queued {
-			queue = append(queue, &c.jobs[i])
-		}
-	}
-	slices.SortStableFunc(queue, func(a, b *job) int { return cmp.Compare(b.Priority, a.Priority) })
-	return queue
+// mayStart reports whether a job of the queue waits only for nodes.
+func (c *Cluster) mayStart(j *job) bool {
+	return j.State == bridge.Queued && j.Eligible <= c.now() && c.withinLimits(j)
 }
 
-// startInOrder is the main scheduler. It starts the jobs of reservations, and then the others
-// until one does not fit.
-func (c *Cluster) startInOrder() {
+// scheduleIfDue runs the main scheduler over the whole queue each sched_interval. It runs over the front of the queue
+// once a job has ended, and at most each batch_sched_delay for anything else.
+func (c *Cluster) scheduleIfDue() {
+	now, conf := c.Clock.Now(), &c.Conf.MainScheduler
+	depth := conf.QueueDepth
+	switch {
+	case now < c.lockedUntil || now < c.scheduled.Add(conf.MinInterval):
+		return
+	case c.now() >= c.scheduledAll.Add(conf.SchedInterval):
+		depth, c.scheduledAll, c.scheduledBatch, c.batchWaits = len(c.queue), c.now(), c.now(), false
+	case c.batchWaits && c.now() >= c.scheduledBatch.Add(conf.BatchDelay):
+		c.scheduledBatch, c.batchWaits = c.now(), false
+	case !c.nodesFreed:
+		return
+	}
+	c.scheduled, c.nodesFreed = now, false
+	c.startReserved()
+	c.startInOrder(depth)
+}
+
+func (c *Cluster) noteFreedNodes() {
+	c.batchWaits, c.nodesFreed = c.batchWaits || c.Conf.Defer, !c.Conf.Defer
+}
+
+// noteBegunReservations calls for the main scheduler, if one has begun since the last look.
+func (c *Cluster) noteBegunReservations() {
+	for i := range c.reservations {
+		if r := &c.reservations[i]; !r.begun && r.From <= c.now() {
+			r.begun, c.batchWaits = true, true
+		}
+	}
+}
+
+// startReserved starts the jobs of reservations, which come before all others.
+func (c *Cluster) startReserved() {
 	for i := range c.jobs {
 		j := &c.jobs[i]
+		if j.State != bridge.Deferred {
+			continue
+		}
 		switch r := c.reservationNamed(j.reservation); {
-		case j.State != bridge.Deferred || r == nil:
+		case r == nil:
 		case c.withinLimits(j):
 			if free := slices.DeleteFunc(slices.Clone(j.named), func(n int32) bool { return !c.mayStartOn(j, r, n) }); len(free) >= j.Size {
 				c.start(j, free[:j.Size])
@@ -103,109 +128,117 @@ func (c *Cluster) startInOrder() {
 			c.OnLimit(j.Label)
 		}
 	}
-	for _, j := range c.queue() {
-		if !c.withinLimits(j) {
+}
+
+// startInOrder starts jobs until one finds its nodes busy. It passes one for which too few are in service and unreserved.
+func (c *Cluster) startInOrder(depth int) {
+	inService, busy := c.nodesInService(), newNodeSet(c.Nodes)
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.State == bridge.Running || j.State == bridge.Completing {
+			busy.add(j.Nodes...)
+		}
+	}
+	for i := 0; i < len(c.queue) && depth > 0; i++ {
+		j := c.queue[i]
+		if !c.mayStart(j) {
 			continue
 		}
-		nodes := c.share(j)
-		if nodes == nil {
-			nodes = c.fit(j, c.now(), append(c.running(), c.reserved()...))
+		depth--
+		free := slices.Clone(inService)
+		free.keep(j.usable)
+		if c.dropReserved(free, c.now(), c.now().Add(j.Limit)); free.count() < j.Size {
+			continue
 		}
-		if nodes == nil {
+		nodes := c.share(j, free)
+		if free.drop(busy); nodes == nil && free.count() < j.Size {
 			return
+		} else if nodes == nil {
+			nodes = c.choose(free, j.Size)
 		}
-		c.start(j, nodes)
+		busy.add(nodes...)
+		c.startQueued(j, nodes)
+		i--
 	}
 }
+
+// dequeue takes a job out of the queue, and returns its new place in memory.
+func (c *Cluster) dequeue(j *job) *job {
+	i, _ := slices.BinarySearchFunc(c.queue, j, byRank)
+	c.queue, c.jobs = slices.Delete(c.queue, i, i+1), append(c.jobs, *j)
+	j.State = bridge.Over // A pass of backfill may still have it.
+	return &c.jobs[len(c.jobs)-1]
+}
+
+func (c *Cluster) startQueued(j *job, nodes []int32) { c.start(c.dequeue(j), nodes) }
 
 func (c *Cluster) mayStartOn(j *job, r *reservation, n int32) bool {
 	now := c.now()
-	meets := func(nodes []int32) bool { return slices.Contains(nodes, n) }
-	return r.From <= now && now < r.Until && !c.down[n] && !c.drained[n] &&
-		!slices.ContainsFunc(c.jobs, func(other job) bool {
-			return (other.State == bridge.Running || other.State == bridge.Completing) && meets(other.Nodes)
-		}) &&
-		!slices.ContainsFunc(c.reservations, func(other reservation) bool {
-			return !r.Overlap && other.name != r.name && other.From < now.Add(j.Limit) && now < other.Until && meets(other.Nodes)
-		})
-}
-
-func (c *Cluster) backfill() {
-	var plans []use
-	queue := c.queue()
-	for _, j := range queue[:min(len(queue), backfillDepth)] {
-		if !c.withinLimits(j) {
-			j.Start, j.Nodes = 0, nil
-			continue
-		}
-		j.Start, j.Nodes = c.plan(j, plans)
-		if j.Start == c.now() {
-			c.start(j, j.Nodes)
-		} else if j.Nodes != nil {
-			plans = append(plans, use{j.Start, j.Start.Add(j.Limit), j.Nodes})
+	if now < r.From || now >= r.Until || c.down[n] || c.drained[n] {
+		return false
+	}
+	for i := range c.jobs {
+		if other := &c.jobs[i]; (other.State == bridge.Running || other.State == bridge.Completing) && slices.Contains(other.Nodes, n) {
+			return false
 		}
 	}
-}
-
-// plan finds a job's start behind the higher jobs' plans. Like Slurm, it heeds the reservations
-// that stand in the way of the time that it tries, and then waits for running jobs with no
-// thought for others. So a plan may run into a reservation, though no job starts into one.
-func (c *Cluster) plan(j *job, plans []use) (core.Time, []int32) {
-	tries := []core.Time{c.now()}
-	for _, u := range slices.Concat(plans, c.reserved()) {
-		tries = append(tries, max(u.until, c.now()))
-	}
-	slices.Sort(tries)
-	for _, try := range slices.Compact(tries) {
-		uses, starts := c.running(), []core.Time{try}
-		for _, u := range uses {
-			starts = append(starts, max(u.until, try))
-		}
-		for _, u := range slices.Concat(plans, c.reserved()) {
-			if u.from < try.Add(j.Limit) && try < u.until {
-				uses = append(uses, use{0, core.Never, u.nodes})
-			}
-		}
-		slices.Sort(starts)
-		for _, at := range starts {
-			if nodes := c.fit(j, at, uses); nodes != nil && slices.Equal(nodes, c.fit(j, at, append(uses, plans...))) {
-				return at, nodes
-			} else if nodes != nil {
-				break
-			}
-		}
-	}
-	return 0, nil
+	return r.Overlap || !slices.ContainsFunc(c.reservations, func(other reservation) bool {
+		return other.name != r.name && other.From < now.Add(j.Limit) && now < other.Until && slices.Contains(other.Nodes, n)
+	})
 }
 
 func (c *Cluster) start(j *job, nodes []int32) {
 	j.State, j.Nodes, j.Start, j.End = bridge.Running, nodes, c.now(), c.now().Add(j.Limit)
-	j.First, j.Address = c.nodeName(nodes[0]), c.nodeName(nodes[0])
+	j.First, j.Address, j.Usable = c.nodeName(nodes[0]), c.nodeName(nodes[0]), nil
+	c.show(j)
 	t := &task{serial: j.serial, nodes: nodes}
 	c.tasks = append(c.tasks, t)
 	t.stop = c.afterProlog(t, j.program)(func(code int32) {
 		if !t.exited {
 			t.exited, t.code = true, code
+			c.Clock.After(leaveTime, c.attend)
 		}
 	})
+}
+
+// show follows a job's start or end.
+func (c *Cluster) show(j *job) {
+	if c.changes.jobs++; j.watch != nil {
+		j.watch(&j.Job)
+	}
+}
+
+// attend does what is due, but for the controller's periodic work.
+func (c *Cluster) attend() {
+	if c.Up() {
+		c.collect()
+		c.scheduleIfDue()
+	}
 }
 
 // collect notes the ends of the programs that have exited.
 func (c *Cluster) collect() {
 	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool {
-		if t.exited && c.isTidying(t) {
+		if !t.exited || c.isTidying(t) {
 			return false
 		}
-		if j := c.bySerial(t.serial); t.exited && j != nil && j.State >= bridge.Running {
+		if j := c.bySerial(t.serial); j != nil && j.State >= bridge.Running {
 			if j.State == bridge.Running {
 				j.End = c.now()
 			}
 			j.State, j.ExitCode = bridge.Over, t.code
+			c.charge(j, j.End)
+			c.show(j)
 			c.endorse(j.Job)
 		}
-		return t.exited
+		c.noteFreedNodes()
+		return true
 	})
-	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.State == bridge.Over && c.now() > j.End.Add(c.MinJobAge) })
+	// No scan shows another's job that is over.
+	for i := len(c.jobs) - 1; i >= 0; i-- {
+		if j := &c.jobs[i]; j.State == bridge.Over && (j.Label == "" || c.now() > j.End.Add(c.MinJobAge)) {
+			c.jobs = slices.Delete(c.jobs, i, i+1)
+		}
+	}
 }
 
 // end has Slurm end a job for its own reasons.
@@ -213,20 +246,25 @@ func (c *Cluster) end(j *job, verdict wire.Outcome) {
 	if j.State >= bridge.Completing {
 		return
 	}
+	if j.State == bridge.Queued {
+		j = c.dequeue(j)
+	}
 	j.End, j.Verdict = c.now(), verdict
 	t := c.taskOf(j)
 	if t == nil {
 		j.State, j.Nodes = bridge.Over, nil
+		c.show(j)
 		return
 	}
 	j.State = bridge.Completing
 	if t.headless {
 		// Its other nodes come free. It stays on the dead one until the controller misses that.
 		j.Nodes = t.nodes[:1]
+		c.noteFreedNodes()
 		return
 	}
 	t.stop(false)
-	c.Clock.After(killWait, func() { c.kill(t) })
+	c.Clock.After(c.Conf.KillWait, func() { c.kill(t) })
 }
 
 func (c *Cluster) kill(t *task) {
@@ -239,14 +277,19 @@ func (c *Cluster) kill(t *task) {
 func (c *Cluster) enforceLimits() {
 	for i := range c.jobs {
 		j := &c.jobs[i]
-		if r := c.reservationNamed(j.reservation); j.State == bridge.Running && (j.End <= c.now() || r != nil && r.Until < c.now()) {
+		if r := c.reservationNamed(j.reservation); j.State == bridge.Running && (j.End.Add(c.Conf.OverTimeLimit) <= c.now() || r != nil && r.Until < c.now()) {
 			c.end(j, wire.Outcome_OUTCOME_TIMEOUT)
 		}
 	}
 }
 
 func (c *Cluster) inUse(r *reservation) bool {
-	return slices.ContainsFunc(c.jobs, func(j job) bool { return j.reservation == r.name && j.State < bridge.Completing })
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.reservation == r.name && j.State < bridge.Completing {
+			return true
+		}
+	}
+	return false
 }
 
 // purge removes the reservations that have ended, and the bridge's that stand empty.
@@ -279,5 +322,7 @@ func (c *Cluster) reap() {
 			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
 		}
 	}
+	had := len(c.reservations)
 	c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool { return r.Label != "" && !c.inUse(&r) })
+	c.batchWaits = c.batchWaits || len(c.reservations) < had
 }

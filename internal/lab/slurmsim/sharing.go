@@ -18,28 +18,28 @@ const (
 
 // RunSmall queues an ordinary job of one core. As in Slurm, backfill plans a whole node for it.
 func (c *Cluster) RunSmall(user string, limit time.Duration, program Program) {
-	if c.Run(user, 1, limit, program) != 0 {
-		c.jobs[len(c.jobs)-1].small = true
+	if id := c.Run(user, 1, limit, program); id != 0 {
+		c.byID(id).small = true
 	}
 }
 
-// share returns a node with a core for a small job beside others, or nil.
-func (c *Cluster) share(j *job) []int32 {
+// share returns one of some nodes that has a core for a small job beside others, or nil.
+func (c *Cluster) share(j *job, nodes nodeSet) []int32 {
 	if !j.small {
 		return nil
 	}
-	uses, counts := c.reserved(), map[int32]int{}
+	counts := map[int32]int{}
 	for _, other := range c.jobs {
 		if other.State == bridge.Running && other.small {
 			counts[other.Nodes[0]]++
 		}
 	}
 	for n := range int32(c.Nodes) {
-		if counts[n] == 0 || counts[n] >= cores {
-			uses = append(uses, use{0, c.now().Add(j.Limit), []int32{n}})
+		if counts[n] > 0 && counts[n] < cores && nodes.has(n) {
+			return []int32{n}
 		}
 	}
-	return c.fit(j, c.now(), uses)
+	return nil
 }
 
 // addUpper has a scan cover that partition too.

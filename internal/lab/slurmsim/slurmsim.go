@@ -1,8 +1,8 @@
-// Package slurmsim is a model of one Slurm cluster with default settings, in virtual time. It
-// has the habits that a bridge must live with: plans that are up to 30 s old, limits that are
-// checked every 30 s, reservations that ignore pending jobs, and a crash that undoes the last 5 s.
+// Package slurmsim is a model of one partition of Slurm 22.05, in virtual time. It schedules as Slurm does, with the
+// main scheduler, backfill and multifactor priority. It has the habits that a bridge must live with: plans that are
+// coarse and old, limits that are checked every 30 s, reservations that ignore pending jobs, and a crash that undoes the last 5 s.
 //
-// A test in e2e holds it and a real Slurm to the same answers.
+// A test in e2e holds it and a real Slurm to the same answers. docs/simulator.md gives its error.
 package slurmsim
 
 import (
@@ -16,12 +16,14 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/pilot"
+	"tutti/internal/text/hostlist"
 )
 
 const (
-	cycle      = 30 * time.Second
-	killWait   = 30 * time.Second
-	savePeriod = 5 * time.Second
+	// The controller checks limits, looks for reservations that have begun, and saves its state, so often.
+	limitPeriod       = 30 * time.Second
+	reservationPeriod = 5 * time.Second
+	savePeriod        = 5 * time.Second
 	// reaperDelay is how long after the pulse's deadline the reaper acts, and reaperGrace how
 	// long after the controller's return at the soonest.
 	reaperDelay = 2 * time.Second
@@ -56,7 +58,11 @@ type Config struct {
 	Nodes int
 	Clock Clock
 	Seed  uint64
-	// Priorities has the users'. If it is nil, jobs rank by arrival.
+	// Conf is nil for Slurm's defaults. If it has nodes, they take the place of Nodes.
+	Conf *Conf
+	// NeverCrashes spares it the work of saving its state.
+	NeverCrashes bool
+	// Priorities has the users', in place of Conf's rule.
 	Priorities map[string]int64
 	// OwnFeatures gives each node a feature of its own name. Only the bridge heeds that.
 	OwnFeatures bool
@@ -83,7 +89,8 @@ type Config struct {
 
 // Surroundings are what a job's first process can see and do.
 type Surroundings struct {
-	Node string
+	// Node is the first of the host list Nodes.
+	Node, Nodes string
 	// File is one try at leaving a receipt.
 	File func(*wire.PilotReceipt) pilot.Filing
 	// RunsOn reports whether the controller says that the job is running.
@@ -96,6 +103,9 @@ type Surroundings struct {
 type Cluster struct {
 	Config
 	random *rand.Rand
+	// phase is how far into each second the controller does its periodic work, and priorityOffset shifts the seconds in which it adds priorities up.
+	phase          time.Duration
+	priorityOffset int
 	state
 	// saved is what the controller would have after a crash.
 	saved     state
@@ -113,11 +123,29 @@ type Cluster struct {
 	// tasks has what runs on the nodes, whether or not the controller knows of it.
 	tasks  []*task
 	serial int
+
+	// names and placeOf are for host lists. Tiers has the nodes of each weight, lightest first.
+	names   hostlist.Table
+	placeOf map[string]int32
+	tiers   []nodeSet
+	fitting map[string]fitting
+	tree    fairTree
+	// The main scheduler last ran at scheduled. It is called for by nodesFreed, and less urgently by batchWaits.
+	scheduled, scheduledBatch, scheduledAll core.Time
+	nodesFreed, batchWaits                  bool
+	// pass is backfill's, or nil until nextPass. It keeps all others waiting until lockedUntil, and watches changes.
+	pass                  *pass
+	nextPass, lockedUntil core.Time
+	changes               struct{ jobs, reservations int }
+	answeredAt            core.Time
+	Stats                 Stats
 }
 
 // state is all that the controller knows.
 type state struct {
-	lastID       uint64
+	lastID uint64
+	// queue has the ordinary jobs that are pending, by rank, and jobs has all the others.
+	queue        []*job
 	jobs         []job
 	reservations []reservation
 	// deadline is the time in the pulse.
@@ -127,8 +155,13 @@ type state struct {
 type job struct {
 	bridge.Job
 	// serial is never given out again, as an id may be.
-	serial      int
-	owner       string
+	serial         int
+	owner, account string
+	association    *association
+	// charged is until when its use of nodes has been.
+	charged     core.Time
+	usable      nodeSet
+	watch       func(*bridge.Job)
 	reservation string
 	named       []int32
 	small       bool
@@ -146,6 +179,7 @@ type reservation struct {
 	name, user string
 	// idleSince is when it was found begun and without a job, or zero.
 	idleSince core.Time
+	begun     bool
 }
 
 // A task is a job's program on its nodes.
@@ -169,50 +203,96 @@ type task struct {
 // New returns a cluster that is up.
 func New(config Config) *Cluster {
 	config.MinJobAge = cmp.Or(config.MinJobAge, 5*time.Minute)
+	if config.Conf == nil {
+		config.Conf = defaultConf()
+	}
+	config.Nodes = cmp.Or(len(config.Conf.Nodes), config.Nodes)
 	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes), sick: map[int32]Sickness{}, drained: map[int32]bool{}}
-	c.tick(c.random.IntN(30))
+	c.fitting, c.tree = map[string]fitting{}, fairTree{named: map[[2]string]*association{}, homes: map[string]string{}}
+	c.Expect("root", "")
+	c.Grow(c.Nodes)
+	for _, weight := range slices.Compact(slices.Sorted(slices.Values(c.Conf.Weights))) {
+		tier := newNodeSet(c.Nodes)
+		for n, own := range c.Conf.Weights {
+			if own == weight {
+				tier.add(int32(n))
+			}
+		}
+		c.tiers = append(c.tiers, tier)
+	}
+	// It has been up for some time.
+	second := c.random.IntN(30)
+	c.nextPass, c.priorityOffset = c.now().Add(c.Conf.Interval*time.Duration(30-second)/30), c.random.IntN(3600)
+	c.phase = time.Duration(c.random.Int64N(int64(900 * time.Millisecond)))
+	c.tick(second)
 	return c
 }
 
 // Grow adds nodes until there are so many.
 func (c *Cluster) Grow(nodes int) {
 	c.Nodes, c.down = nodes, append(c.down, make([]bool, nodes-c.Nodes)...)
+	names := make([]string, nodes)
+	c.placeOf = make(map[string]int32, nodes)
+	for n := range int32(nodes) {
+		names[n], c.placeOf[c.nodeName(n)] = c.nodeName(n), n
+	}
+	c.names = hostlist.NewTable(names)
 }
 
-func (c *Cluster) now() core.Time {
-	now := c.Clock.Now()
-	return now - now%core.Time(time.Second)
+func (c *Cluster) now() core.Time { return floor(c.Clock.Now()) }
+
+func floor(t core.Time) core.Time { return t - t%core.Time(time.Second) }
+
+func (c *Cluster) nodeName(n int32) string {
+	if c.Conf.Nodes != nil {
+		return c.Conf.Nodes[n].Name
+	}
+	return fmt.Sprint(c.Name, n+1)
 }
 
-func (c *Cluster) nodeName(n int32) string { return fmt.Sprint(c.Name, n+1) }
+// HostList names some nodes.
+func (c *Cluster) HostList(nodes []int32) string { return c.names.Compress(nodes) }
 
 // tick is one second of the controller's life.
 func (c *Cluster) tick(second int) {
-	c.Clock.After(time.Second, func() { c.tick(second + 1) })
+	// Each is at the same point of its second, whatever the clock adds to a wait.
+	c.Clock.After(c.now().Add(time.Second).Sub(c.Clock.Now())+c.phase, func() { c.tick(second + 1) })
 	if !c.Up() {
 		return
 	}
 	every := func(period time.Duration, offset int) bool { return (second+offset)%int(period/time.Second) == 0 }
-	c.collect()
-	if every(cycle, 11) {
+	if every(limitPeriod, 11) {
 		c.enforceLimits()
 		c.purge()
 	}
-	if every(cycle, 0) {
+	if every(reservationPeriod, 2) {
+		c.noteBegunReservations()
+	}
+	if m := c.Conf.Multifactor; m != nil && every(m.CalcPeriod, c.priorityOffset) {
+		c.reprioritise(m)
+	}
+	c.attend()
+	if c.pass == nil && c.now() >= c.nextPass {
 		c.backfill()
-	} else if c.random.IntN(2) == 0 || every(3*time.Second, 0) {
-		c.startInOrder()
 	}
 	if now := c.Clock.Now(); now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) && (!c.BarsRoot || c.sponsored != 0) {
 		c.reap()
 	}
-	if every(savePeriod, 0) {
+	if every(savePeriod, 0) && !c.NeverCrashes {
 		c.save()
+	}
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.ticket != nil && j.State == bridge.Running {
+			c.Stats.PilotSeconds += float64(len(j.Nodes))
+		}
 	}
 }
 
 func (s state) clone() state {
-	s.jobs, s.reservations = slices.Clone(s.jobs), slices.Clone(s.reservations)
+	s.queue, s.jobs, s.reservations = slices.Clone(s.queue), slices.Clone(s.jobs), slices.Clone(s.reservations)
+	for i, j := range s.queue {
+		s.queue[i] = new(*j)
+	}
 	return s
 }
 
@@ -223,7 +303,7 @@ func (c *Cluster) Up() bool { return c.upSince != core.Never }
 func (c *Cluster) UpSince() core.Time { return c.upSince }
 
 // Crash kills the controller. Jobs run on.
-func (c *Cluster) Crash() { c.state, c.upSince = c.saved.clone(), core.Never }
+func (c *Cluster) Crash() { c.state, c.upSince, c.pass = c.saved.clone(), core.Never, nil }
 
 // Pause stops the controller, which loses nothing.
 func (c *Cluster) Pause() { c.upSince = core.Never }
@@ -234,7 +314,7 @@ func (c *Cluster) Resume() {
 	if c.Up() {
 		return
 	}
-	c.upSince = c.Clock.Now()
+	c.upSince, c.batchWaits = c.Clock.Now(), true
 	for _, t := range c.tasks {
 		if j := c.bySerial(t.serial); j == nil || j.State < bridge.Running {
 			c.kill(t)
@@ -250,7 +330,24 @@ func (c *Cluster) Resume() {
 // Fail takes a node down for a while, with the first process of any job on it. The controller
 // notices only after a delay.
 func (c *Cluster) Fail(node int, delay, outage time.Duration) {
-	n := int32(node)
+	c.fail(int32(node), delay)
+	c.Clock.After(delay+outage, func() { c.mend(int32(node)) })
+}
+
+// SetDown takes some nodes down, which the controller notices at once, or brings them back.
+func (c *Cluster) SetDown(names []string, down bool) {
+	for _, name := range names {
+		if down {
+			c.fail(c.placeOf[name], 0)
+		} else {
+			c.mend(c.placeOf[name])
+		}
+	}
+}
+
+func (c *Cluster) mend(n int32) { c.down[n], c.batchWaits = false, true }
+
+func (c *Cluster) fail(n int32, delay time.Duration) {
 	for _, t := range c.tasks {
 		if slices.Contains(t.nodes, n) && t.died == 0 {
 			t.died, t.dead = c.Clock.Now(), n
@@ -270,7 +367,6 @@ func (c *Cluster) Fail(node int, delay, outage time.Duration) {
 				}
 			}
 		}
-		c.Clock.After(outage, func() { c.down[n] = false })
 	})
 }
 
