@@ -59,10 +59,11 @@ func newGenCommand() *cobra.Command {
 		return logFlags.loadLog(logPath, s)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		s, err := siteOrHarrowgate(sitePath)
+		_, slurms, err := siteAndSlurms(sitePath)
 		if err != nil {
 			return err
 		}
+		s := slurms.WithNodes
 		if !(min(*workflows, *jobs) >= 0 && max(*workflows, *jobs) <= 1) {
 			return badInput(errors.New("the shares with alternatives must be from 0 to 1"))
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,13 +63,9 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if f.trace == "" || f.out == "" {
 		return badInput(errors.New("sim needs --trace FILE and --out DIR"))
 	}
-	s, err := siteOrHarrowgate(f.site)
+	s, t, err := f.load(cmd, traces)
 	if err != nil {
-		return badInput(err)
-	}
-	t, err := traces.load(f.trace, s)
-	if err != nil {
-		return badInput(err)
+		return err
 	}
 	if err := os.MkdirAll(f.out, 0o777); err != nil {
 		return badInput(err)
@@ -89,6 +86,25 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 		return err
 	}
 	return publish(cmd, f.out, played, report.Summarize(played, uncoupled))
+}
+
+// load reads the site, its Slurms' settings and the trace.
+func (f *simFlags) load(cmd *cobra.Command, traces *traceFlags) (*site.Site, *trace.Trace, error) {
+	s, slurms, err := siteAndSlurms(f.site)
+	if err != nil {
+		return nil, nil, err
+	}
+	f.options.SlurmSite = slurms
+	for _, c := range s.Clusters {
+		if conf := slurms.Confs[c.Group]; conf != nil && len(conf.Ignored) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The model of Slurm ignores these settings of %s: %s.\n", c.Name, strings.Join(conf.Ignored, ", "))
+		}
+	}
+	t, err := traces.load(f.trace, slurms.WithNodes)
+	if err == nil && len(slurms.Confs) > 0 {
+		err = sim.CheckSlurmLines(slurms.WithNodes, t)
+	}
+	return s, t, badInput(err)
 }
 
 // play plays the trace, and beside it the same trace uncoupled, if that is wanted.

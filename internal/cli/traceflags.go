@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/lab/slurmsim"
 	"tutti/internal/lab/swf"
 	"tutti/internal/lab/trace"
 )
@@ -58,18 +59,34 @@ func (f *traceFlags) loadLog(path string, s *site.Site) (*trace.Trace, error) {
 	return t, badInput(err)
 }
 
-// siteOrHarrowgate loads a site file, or gives the built-in site if there is no path.
-func siteOrHarrowgate(path string) (*site.Site, error) {
+// loadSite loads a site file, or gives the built-in site if there is no path.
+func loadSite(path string) (*site.Site, error) {
 	if path == "" {
 		return site.Harrowgate(), nil
 	}
 	s, err := site.Load(path)
+	return s, badInput(err)
+}
+
+// siteAndSlurms is loadSite, with what each cluster's slurm.conf adds.
+func siteAndSlurms(path string) (*site.Site, slurmsim.Site, error) {
+	s, err := loadSite(path)
 	if err != nil {
-		return nil, badInput(err)
+		return nil, slurmsim.Site{}, err
+	}
+	slurms, err := slurmsim.ReadSite(s)
+	return s, slurms, badInput(err)
+}
+
+// siteOrHarrowgate is loadSite for a use that needs every cluster to be Tutti's own.
+func siteOrHarrowgate(path string) (*site.Site, error) {
+	s, err := loadSite(path)
+	if err != nil {
+		return nil, err
 	}
 	for _, c := range s.Clusters {
 		if c.Slurm != nil {
-			return nil, badInput(fmt.Errorf("%s keeps its own Slurm, and a trace needs the nodes of every cluster: list them in a copy of the site file", c.Name))
+			return nil, badInput(fmt.Errorf("%s keeps its own Slurm, and this needs the nodes of every cluster: list them in a copy of the site file", c.Name))
 		}
 	}
 	return s, nil

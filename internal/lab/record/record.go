@@ -103,6 +103,8 @@ type Cluster struct {
 	// PrologLimit and EpilogLimit are how long those may take, if the record says.
 	PrologLimit float64 `json:"prolog_limit,omitempty"`
 	EpilogLimit float64 `json:"epilog_limit,omitempty"`
+	// Slurm is set if it keeps its own.
+	Slurm *Slurm `json:"slurm,omitempty"`
 	// Without Kinds, the nodes are taken to be alike.
 	Kinds []Kind `json:"kinds,omitempty"`
 }

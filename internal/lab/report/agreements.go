@@ -26,6 +26,8 @@ type Agreements struct {
 	// Due counts the workflows whose first T has passed, unless they were cancelled first. Kept is the share that started by 5 s after it.
 	Due  int     `json:"due"`
 	Kept float64 `json:"kept"`
+	// Late counts those that had not started 5 s after some T of theirs, whether the first or a moved one.
+	Late int `json:"late"`
 	// The rest are over workflows that started. Notice is from the first promise
 	// to the start, and LastNotice from the last.
 	Notice     Spread `json:"notice"`
@@ -74,6 +76,11 @@ func (r *run) agreements() Agreements {
 			a.Due, kept = a.Due+1, kept+1
 		} else if by < min(r.stop, j.cancelled) {
 			a.Due++
+		}
+		if slices.ContainsFunc(j.promises, func(p *record.Promise) bool {
+			return p.Start+core.StartWindow.Seconds() < min(j.startedWhole(), r.stop, j.cancelled)
+		}) {
+			a.Late++
 		}
 		if start == never {
 			continue

@@ -25,6 +25,7 @@ type Summary struct {
 	Faults      int     `json:"faults"`
 
 	Clusters   []Cluster   `json:"clusters"`
+	Slurms []Slurm `json:"slurms,omitempty"`
 	Waits      []Wait      `json:"waits"`
 	Agreements Agreements  `json:"agreements"`
 	Forecasts  []Forecasts `json:"forecasts"`
@@ -63,7 +64,7 @@ func Summarize(rec, uncoupled *record.Record) *Summary {
 		Clusters: r.clusters(), Waits: r.waits(), Agreements: r.agreements(), Latency: r.latency(), Queued: r.queued(),
 		Forecasts: r.forecasts(), Failovers: r.failovers(), Losses: r.losses(), Urgency: r.urgency(), Audit: audit.Check(rec),
 	}
-	s.Passed = s.Audit.OK()
+	s.Passed, s.Slurms = s.Audit.OK(), r.slurms(s.Clusters)
 	first, last := never, -never
 	for _, submit := range rec.Submits {
 		s.Answers[submit.Answer]++
@@ -87,6 +88,9 @@ func Summarize(rec, uncoupled *record.Record) *Summary {
 		u := index(uncoupled)
 		for i, c := range u.clusters() {
 			s.Clusters[i].Uncoupled = &c.Use
+		}
+		for i, c := range u.slurms(s.Clusters) {
+			s.Slurms[i].UncoupledDepth = c.Depth
 		}
 		for i, w := range u.waits() {
 			s.Waits[i].compare(w.Wait)

@@ -65,6 +65,7 @@ func (s *Summary) facts() []string {
 		facts = append(facts, fmt.Sprintf("Workflows promised a start: %d, with %s of new ones promised at once and %d promises withdrawn.",
 			a.Promised, percent(a.AtOnce, 1), a.Withdrawn),
 			fmt.Sprintf("Of %d whose first T has passed, %s started by then.", a.Due, percent(a.Kept, 2)),
+			fmt.Sprintf("Workflows that had not started by some T that was agreed for them: %d.", a.Late),
 			fmt.Sprintf("Rounds: mean %.3f, most %d. Moves for each workflow: mean %.2f, most %d.", a.MeanRounds, a.MaxRounds, a.Moves, a.MaxMoves))
 	}
 	return facts
@@ -73,7 +74,7 @@ func (s *Summary) facts() []string {
 // tables leaves out those without figures.
 func (s *Summary) tables() []*table {
 	a, l := s.Agreements, s.Latency
-	all := []*table{s.clusterTable(), s.waitTable(), s.forecastTable(), spreadTable("Start times", []namedSpread{
+	all := []*table{s.clusterTable(), s.slurmTable(), s.waitTable(), s.forecastTable(), spreadTable("Start times", []namedSpread{
 		{"notice, from the first promise", a.Notice}, {"notice, from the last promise", a.LastNotice},
 		{"notice, after a wait of over 10m", a.LongNotice},
 		{"error of the first promise", a.PromiseError}, {"error of the estimate", a.EstimateError},

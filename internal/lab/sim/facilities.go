@@ -32,6 +32,11 @@ func (s *Sim) Facility(group int) *facility.Facility { return s.facilities.Of(gr
 
 // call puts a request to a group, as an admin, and calls done once.
 func (s *Sim) call(group int, user string, request proto.Message, done func(proto.Message, error)) {
+	if slurm := s.slurmOf(group); slurm != nil {
+		response, err := slurm.serve(request)
+		s.delay(0, func() { done(response, err) })
+		return
+	}
 	f := s.facilities.Of(group)
 	s.backend.call(group, user, f.Request(request), func(response proto.Message, err error) { done(f.Response(response), f.Refusal(err)) })
 }

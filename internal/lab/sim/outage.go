@@ -49,6 +49,10 @@ func (s *Sim) countFailures(o *outages, names []string, change int) {
 		return before != 0 && before+change != 0
 	}))
 	for _, peer := range agents {
-		s.backend.onAgent(peer, func(a *agent.Agent) { o.set(a, changed[peer], change > 0) })
+		if slurm := s.slurmOf(peer.Group); slurm != nil {
+			slurm.SetDown(changed[peer], change > 0)
+		} else {
+			s.backend.onAgent(peer, func(a *agent.Agent) { o.set(a, changed[peer], change > 0) })
+		}
 	}
 }

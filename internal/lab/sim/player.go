@@ -227,7 +227,7 @@ func (s *Sim) Unanswered() int { return s.open }
 // fault, asks for each job's final state, and returns the record.
 func (s *Sim) Finish() (*record.Record, error) {
 	s.RunUntil(s.trace.Stop)
-	stop := s.now
+	stop, slurms := s.now, s.slurmFigures()
 	s.Heal()
 	if !s.run(s.now.Add(answerWait), func() bool { return s.open == 0 }) {
 		s.fail("%d requests were never answered", s.open)
@@ -238,7 +238,11 @@ func (s *Sim) Finish() (*record.Record, error) {
 	if err := s.builder.ReadFinals(asker{s}); err != nil {
 		return nil, fmt.Errorf("after every fault had healed: %w", err)
 	}
-	return s.builder.Finish(s.zero, stop, s.now), nil
+	r := s.builder.Finish(s.zero, stop, s.now)
+	for i, figures := range slurms {
+		r.Site.Clusters[i].Slurm = figures
+	}
+	return r, nil
 }
 
 // newKey makes a change safe to retry, as the real client does.

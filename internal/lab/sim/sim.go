@@ -10,6 +10,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/facility"
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/slurmsim"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/bridge"
@@ -59,7 +61,9 @@ type Options struct {
 	KeepTallies bool
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
-	// Slurms has, by group, the Slurm of each cluster that keeps one.
+	// SlurmSite has the settings of the clusters that keep their own Slurm, which the simulator then plays.
+	SlurmSite slurmsim.Site
+	// Slurms has, by group, those that the caller plays itself.
 	Slurms map[int]bridge.Slurm
 	// Switching, if set, is asked each time that a cluster with the key power_off is to switch a host list off.
 	Switching func(nodes string) Switching
@@ -96,6 +100,8 @@ type Sim struct {
 	backend    backend
 	// full is the backend, in full mode.
 	full *full
+	// slurms has, by group, those that it plays.
+	slurms []*slurmCluster
 
 	// open counts the requests that have no answer yet.
 	open int
@@ -135,18 +141,20 @@ func Play(s *site.Site, t *trace.Trace, options Options) (*record.Record, error)
 
 // New switches a site on, and runs it until just before the trace's zero.
 func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
+	withNodes := cmp.Or(options.SlurmSite.WithNodes, s)
 	sim := &Sim{
 		outages:    outages{verb: "goes down", set: (*agent.Agent).SetDown},
 		sicknesses: newSicknesses(), prologs: map[core.Peer][]prologSetting{},
-		site: s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
+		site: withNodes, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		builder: record.NewBuilder(withNodes), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
 	sim.facilities = facility.Split(s)
 	for _, f := range sim.facilities.All {
 		f.Ahead = options.Ahead[f.Site.Name]
 	}
 	sim.now, sim.zero = epoch, epoch.Add(time.Second)
-	if options.Full || slices.ContainsFunc(t.Lines, (*trace.Line).StrikesProcesses) {
+	sim.startSlurms()
+	if sim.wantsFull() {
 		sim.full = newFull(sim)
 		sim.backend = sim.full
 		sim.full.warmUp()
@@ -165,6 +173,10 @@ func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 		return nil, sim.err
 	}
 	return sim, nil
+}
+
+func (s *Sim) wantsFull() bool {
+	return s.options.Full || slices.ContainsFunc(s.trace.Lines, (*trace.Line).StrikesProcesses)
 }
 
 // Close releases the simulated disks.
@@ -195,6 +207,9 @@ func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
 	f := s.facilities.Of(group)
 	if group == f.Parent() {
 		return parent.New(hostingEnv{env, f}, f.Site)
+	}
+	if slurm := s.slurmOf(group); slurm != nil {
+		return bridge.New(patientEnv{env, slurm}, f.Site, f.Local(group), slurm)
 	}
 	if slurm := s.options.Slurms[group]; slurm != nil {
 		return bridge.New(env, f.Site, f.Local(group), slurm)
