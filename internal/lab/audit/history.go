@@ -105,7 +105,9 @@ func newHistory(r *record.Record) *history {
 	}
 	for i := range r.Holds {
 		j := h.job(r.Holds[i].ID)
-		j.holds = append(j.holds, &r.Holds[i])
+		if !slices.Contains(h.slurms, r.Holds[i].Cluster) {
+			j.holds = append(j.holds, &r.Holds[i])
+		}
 		h.closed = max(h.closed, r.Holds[i].Placed)
 	}
 	runs := r.CountedRuns()
@@ -124,7 +126,7 @@ func newHistory(r *record.Record) *history {
 	for _, j := range h.jobs {
 		j.widenCancels()
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
-		if len(r.Holds) > 0 {
+		if len(r.Holds) > 0 && !h.usesSlurm(j) {
 			j.dropVoidDecisions()
 			h.findBrokenMoves(j)
 		}

@@ -15,6 +15,8 @@ type layout struct {
 	kindOf      map[string]int
 	kinds       map[string][]record.Kind
 	nodeTimeout float64
+	// slurms has the clusters that keep their own. The record has no holds of theirs, and their order is Slurm's.
+	slurms []string
 }
 
 func newLayout(site *record.Site) layout {
@@ -24,6 +26,9 @@ func newLayout(site *record.Site) layout {
 	}
 	l.nodeTimeout = cmp.Or(site.NodeTimeout, l.nodeTimeout)
 	for _, cluster := range site.Clusters {
+		if cluster.Slurm != nil {
+			l.slurms = append(l.slurms, cluster.Name)
+		}
 		kinds := slices.Clone(cluster.Kinds)
 		if len(kinds) == 0 {
 			kinds = []record.Kind{{Names: cluster.Names}}
@@ -38,6 +43,11 @@ func newLayout(site *record.Site) layout {
 		l.kinds[cluster.Name] = kinds
 	}
 	return l
+}
+
+// usesSlurm reports whether a job has, or may have, a piece on such a cluster.
+func (l *layout) usesSlurm(j *job) bool {
+	return l.slurms != nil && slices.ContainsFunc(j.wants(), func(s share) bool { return slices.Contains(l.slurms, s.cluster) })
 }
 
 func (l *layout) size(cluster string) (nodes int) {

@@ -31,7 +31,13 @@ func (h *history) checkOrder(v *Verdict) {
 		}
 	}
 	gated := h.checkGates(v)
-	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v) + h.checkReservations(v) + h.checkCaps(v) + h.checkTurnsUnderCaps(v)
+	v.Checked = entries + starts + gated
+	if h.slurms == nil {
+		v.Checked += h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v)
+	} else {
+		v.skip("the order in a cluster's own Slurm, and what needs the plans of all clusters")
+	}
+	v.Checked += h.checkReservations(v) + h.checkCaps(v) + h.checkTurnsUnderCaps(v)
 	v.Detail = fmt.Sprintf("%d starts, %d jobs in %d recomputed passes", starts, entries, len(h.Passes))
 	if preempted := h.checkPreemptions(v); preempted > 0 {
 		v.Checked, v.Detail = v.Checked+preempted, v.Detail+fmt.Sprintf(", %d preemptions", preempted)
@@ -54,7 +60,7 @@ type waiter struct {
 func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 	index := map[string]int{}
 	for _, j := range h.jobs {
-		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 || j.longest() != j.submit.Limit {
+		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 || j.longest() != j.submit.Limit || h.usesSlurm(j) {
 			continue
 		}
 		if !j.described() || j.submit.Job == 0 {
