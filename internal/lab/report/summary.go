@@ -25,7 +25,7 @@ type Summary struct {
 	Faults      int     `json:"faults"`
 
 	Clusters   []Cluster   `json:"clusters"`
-	Slurms []Slurm `json:"slurms,omitempty"`
+	Slurms     []Slurm     `json:"slurms,omitempty"`
 	Waits      []Wait      `json:"waits"`
 	Agreements Agreements  `json:"agreements"`
 	Forecasts  []Forecasts `json:"forecasts"`

@@ -88,19 +88,16 @@ func (s *Sim) slurmOf(group int) *slurmCluster {
 	return s.slurms[group]
 }
 
-// A patientEnv has a bridge wait for as long as its commands take.
+// A patientEnv has a bridge wait for as long as its commands take, even while the backlog takes no time.
 type patientEnv struct {
 	core.SchedulerEnv
 	slurm *slurmCluster
 }
 
 func (e patientEnv) Background(work, done func()) {
-	var took time.Duration
-	e.SchedulerEnv.Background(func() {
-		work()
-		took = e.slurm.AnsweredAt().Sub(e.slurm.Clock.Now())
-	}, func() {
-		e.slurm.sim.delay(max(0, took), func() { e.SchedulerEnv.Background(func() {}, done) })
+	e.SchedulerEnv.Background(work, func() {
+		took := max(0, e.slurm.AnsweredAt().Sub(e.slurm.Clock.Now()))
+		e.slurm.sim.at(e.slurm.sim.now.Add(took), func() { e.SchedulerEnv.Background(func() {}, done) })
 	})
 }
 

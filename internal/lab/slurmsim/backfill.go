@@ -78,7 +78,7 @@ func (p *pass) work() {
 	before := p.changes
 	p.Clock.After(took+p.Conf.YieldSleep, func() {
 		switch {
-		case p.Cluster.pass != p:
+		case p.pass != p:
 		case !p.Up(), p.changes.reservations != before.reservations, p.changes.jobs != before.jobs && !p.Conf.Continue, p.now() >= p.began.Add(p.Conf.MaxTime):
 			p.finish()
 		default:
@@ -88,7 +88,7 @@ func (p *pass) work() {
 }
 
 func (p *pass) finish() {
-	p.Cluster.pass, p.nextPass = nil, max(p.now(), floor(p.lockedUntil)).Add(p.Conf.Interval)
+	p.pass, p.nextPass = nil, max(p.now(), floor(p.lockedUntil)).Add(p.Conf.Interval)
 	if p.depth > 0 {
 		p.Stats.Passes, p.Stats.Depth = p.Stats.Passes+1, p.Stats.Depth+p.depth
 	}
