@@ -123,9 +123,9 @@ func (s *scheduler) fetchDirectory(ctx context.Context, address string) (listed 
 
 // repeatFrom tries each replica in turn, from the first, until one does or ctx ends.
 func (s *scheduler) repeatFrom(ctx context.Context, first int, fetch func(ctx context.Context, address string) error) error {
-	for replica := first; ; replica = (replica + 1) % len(s.addresses) {
+	for replica := first; ; replica = (replica + 1) % len(s.addresses()) {
 		try, cancel := context.WithTimeout(ctx, deadAfter)
-		err := fetch(try, s.addresses[replica])
+		err := fetch(try, s.addresses()[replica])
 		cancel()
 		if err == nil {
 			return nil

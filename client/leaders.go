@@ -34,7 +34,7 @@ func (f *leaderFile) recall(schedulers []*scheduler) {
 		file.Close()
 	}
 	for group, s := range schedulers {
-		if group < len(f.read) && int(f.read[group]-'1') < len(s.replicas) {
+		if group < len(f.read) && int(f.read[group]-'1') < len(s.addresses()) {
 			s.leader.Store(int32(f.read[group] - '1'))
 		}
 	}

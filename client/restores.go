@@ -46,7 +46,7 @@ func survivors(known []*scheduler, listed []pki.Scheduler) (kept, dropped []*sch
 func (d *directory) hearOfRestore(ctx context.Context, from *scheduler, replica int) {
 	ctx, cancel := context.WithTimeout(ctx, revokedPatience)
 	defer cancel()
-	if listed, err := from.fetchDirectory(ctx, from.addresses[replica]); err == nil {
+	if listed, err := from.fetchDirectory(ctx, from.addresses()[replica]); err == nil {
 		d.adopt(listed)
 	}
 }

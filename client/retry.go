@@ -102,28 +102,29 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 		if s.dropped.Load() {
 			return s.handOver(ctx, e, send, doubt, uncertain)
 		}
+		s.seekIfMoved(ctx, replica, time.Since(began))
 		if v.weight() >= telling.weight() {
 			telling = v
 		}
 		if v.distrust {
 			distrusted |= 1 << replica
 		}
-		if distrusted == 1<<len(s.replicas)-1 && !uncertain {
+		if distrusted == 1<<len(s.addresses())-1 && !uncertain {
 			return s.lastWord(connect.NewError(connect.CodeUnauthenticated,
-				"the credential is not valid for the site at "+s.addresses[replica]+": "+v.err.Message()), false)
+				"the credential is not valid for the site at "+s.addresses()[replica]+": "+v.err.Message()), false)
 		}
 		switch news := v.proven && v.leader-1 != known; {
 		case v.pause > 0:
 			sleep(ctx, v.pause)
-		case tries%len(s.replicas) == 0 && !news:
+		case tries%len(s.addresses()) == 0 && !news:
 			if n := s.rest(ctx, known, time.Since(began)); n > 0 {
 				v.leader, v.proven = n, true
 			}
 		}
-		if v.leader >= 1 && v.leader <= len(s.replicas) {
+		if v.leader >= 1 && v.leader <= len(s.addresses()) {
 			replica = v.leader - 1
 		} else if v.pause == 0 {
-			replica = (replica + 1) % len(s.replicas)
+			replica = (replica + 1) % len(s.addresses())
 		}
 		if v.proven {
 			known = replica

@@ -82,7 +82,7 @@ func (r *revokedReplicas) hear(from *scheduler, replica int, digest string) {
 func (r *revokedReplicas) fetch(from *scheduler, replica int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), revokedPatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+from.addresses[replica]+endpoint.RevokedReplicasPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+from.addresses()[replica]+endpoint.RevokedReplicasPath, nil)
 	if err != nil {
 		return err
 	}

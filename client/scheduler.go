@@ -37,9 +37,8 @@ type scheduler struct {
 	group     int
 	since     uint64
 	directory *directory
-	addresses []string
+	at        atomic.Pointer[whereabouts]
 	transport *http.Transport
-	replicas  []atomic.Pointer[api]
 	// leader is the replica that answered last.
 	leader   atomic.Int32
 	lookouts []lookout
@@ -50,12 +49,13 @@ type scheduler struct {
 	silent atomic.Pointer[silence]
 	// probed is set while a silent one is being asked again.
 	probed atomic.Bool
+	// seeking is set while others are asked whether it has moved.
+	seeking atomic.Bool
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
-	return &scheduler{
+	made := &scheduler{
 		name: s.Name, group: s.Group, since: s.Since, directory: d,
-		addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
 		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
@@ -69,19 +69,22 @@ func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler 
 			HTTP2:           &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: deadAfter},
 		},
 	}
+	made.moveTo(s.Addresses)
+	return made
 }
 
 func (s *scheduler) close() { s.transport.CloseIdleConnections() }
 
 // replica builds its stub on first use, since a command calls only one or two.
 func (s *scheduler) replica(i int) api {
-	if stub := s.replicas[i].Load(); stub != nil {
+	at := s.at.Load()
+	if stub := at.stubs[i].Load(); stub != nil {
 		return *stub
 	}
-	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+s.addresses[i],
+	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+at.addresses[i],
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxAnswerBytes))
 	stub := tuttiv1connect.NewSchedulerClient(connect.NewClient(transport))
-	s.replicas[i].Store(&stub)
+	at.stubs[i].Store(&stub)
 	return stub
 }
 
@@ -99,7 +102,7 @@ func (s *scheduler) untilSucceeded(ctx context.Context, replica int, wait time.D
 	ctx, abandon := context.WithCancel(ctx)
 	var successor atomic.Int32
 	watch := time.AfterFunc(wait, func() {
-		for other := range s.replicas {
+		for other := range s.addresses() {
 			if other != replica {
 				context.AfterFunc(ctx, s.lookouts[other].watch(func() bool { return s.leads(other) }, func() {
 					successor.Store(int32(other) + 1)
@@ -132,7 +135,7 @@ func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, fo
 		info.RequestHeader().Delete(endpoint.ForwardHeader)
 	}
 	began := time.Now()
-	if len(s.replicas) > 1 && !s.detour.missed(replica) {
+	if len(s.addresses()) > 1 && !s.detour.missed(replica) {
 		// Another replica may pass the call on. The dial goes on, and the next try of this one waits for it.
 		defer time.AfterFunc(detourAfter, func() {
 			if !connected.Load() {

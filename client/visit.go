@@ -65,7 +65,7 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest, brief 
 	if abroad {
 		first, meet = first-1, tether.Abroad
 	}
-	addresses := slices.Concat(s.addresses[first:], s.addresses[:first])
+	addresses := slices.Concat(s.addresses()[first:], s.addresses()[:first])
 	waiting, brief := ctx, brief && abroad
 	if brief {
 		var cancel context.CancelFunc

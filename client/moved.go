@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A scheduler may have moved since the credential was issued, as when it is restored on new machines. The others know where it is.
+// Any of them may have an old site file, so the client goes only where a replica of that scheduler has answered.
+
+// mostAsked is how many other schedulers are asked in one search.
+const mostAsked = 8
+
+// whereabouts are a scheduler's addresses, and the stubs that have been built for them.
+type whereabouts struct {
+	addresses []string
+	stubs     []atomic.Pointer[api]
+}
+
+func (s *scheduler) moveTo(addresses []string) {
+	s.at.Store(&whereabouts{addresses, make([]atomic.Pointer[api], len(addresses))})
+}
+
+func (s *scheduler) addresses() []string { return s.at.Load().addresses }
+
+// seekIfMoved follows a try of a call of some age, and searches in the background if the scheduler seems to be gone.
+func (s *scheduler) seekIfMoved(ctx context.Context, replica int, age time.Duration) {
+	if age < suspectAfter || !s.detour.missed(replica) || !s.seeking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.seeking.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, deadAfter)
+		defer cancel()
+		others := slices.DeleteFunc(slices.Clone(s.directory.schedulers()), func(other *scheduler) bool { return other == s })
+		var asking sync.WaitGroup
+		for _, other := range others[:min(len(others), mostAsked)] {
+			for _, address := range other.addresses() {
+				asking.Go(func() { s.askWhere(ctx, other, address) })
+			}
+		}
+		asking.Wait()
+		<-ctx.Done() // An outage is not met with a flood.
+	}()
+}
+
+// askWhere moves the scheduler to where a replica of another lists it, if it answers there.
+func (s *scheduler) askWhere(ctx context.Context, other *scheduler, address string) {
+	listed, err := other.fetchDirectory(ctx, address)
+	if err != nil || s.group >= len(listed.Schedulers) {
+		return
+	}
+	there := listed.Schedulers[s.group]
+	if there.Name != s.name || there.Since != s.since || len(there.Addresses) != len(s.addresses()) {
+		return
+	}
+	var trying sync.WaitGroup
+	for _, address := range there.Addresses {
+		if !slices.Contains(s.addresses(), address) {
+			trying.Go(func() {
+				if _, err := s.fetchDirectory(ctx, address); err == nil {
+					s.moveTo(there.Addresses)
+				}
+			})
+		}
+	}
+	trying.Wait()
+}
