@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestKnownARestoredParentForgetsALaterWorkflow(t *testing.T) {
@@ -56,10 +57,10 @@ func TestKnownARestoredJobIsChargedOnlyUpToAnotherAgentsLastWord(t *testing.T) {
 	knownbug.Expect(t, "T34-3", errorIf(short > 2, "its charge is %.1f node-seconds short", short))
 }
 
-// findAgain has one restore lose a job that fails at 80 s, and a second bring it back. It has a dependent on another cluster.
+// findAgain has one restore lose a job that fails at 53 s, and a second bring it back. It has a dependent on another cluster.
 func findAgain(t *testing.T, gates trace.Gates) *stage {
 	s, first := replicated(t), job("first", "ann", 100, on("a", 1))
-	first.Limit = 70
+	first.Limit = 43
 	s.restore("a", 5, 25, 30)
 	s.restore("a", 20, 50, 55)
 	s.send(10, first)
@@ -67,17 +68,16 @@ func findAgain(t *testing.T, gates trace.Gates) *stage {
 	return s
 }
 
-func TestKnownTheDependentOfAJobThatASecondRestoreHasFoundSaysThatItCanNeverStart(t *testing.T) {
+func TestTheDependentOfALostJobDoesNotSayThatItCanNeverStart(t *testing.T) {
 	s := findAgain(t, trace.Gates{AfterAny: []string{"first"}})
-	s.wantAt(75, "first", running)
-	reason := s.wantAt(75, "next", pending).Reason
+	if reason := s.wantAt(45, "next", pending).Reason; !strings.HasPrefix(reason, jobspec.NeedsLost) {
+		t.Errorf("it says %q", reason)
+	}
 	s.wantAt(150, "next", completed)
-	knownbug.Expect(t, "T30-10", errorIf(strings.Contains(reason, "never"), "it ran after it had said %q", reason))
 }
 
-func TestKnownAnAfternotokThatKeepsWaitingIsNotMetByAJobThatASecondRestoreHasFound(t *testing.T) {
+func TestAnAfternotokThatKeepsWaitingIsMetByAJobThatASecondRestoreHasFound(t *testing.T) {
 	s := findAgain(t, trace.Gates{AfterNotOK: []string{"first"}, KeepWaiting: true})
 	s.wantAt(150, "first", tuttiv1.State_STATE_TIMEOUT)
-	next := s.get("next").Summary
-	knownbug.Expect(t, "T30-10", errorIf(next.State == pending, "its job has failed, and it says %q", next.Reason))
+	s.wantAt(150, "next", completed)
 }

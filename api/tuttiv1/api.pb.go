@@ -914,7 +914,9 @@ type Dependency struct {
 	// Indices are those of the other array, which an array's KIND_AFTER_CORR needs. The Go client fills them in.
 	Indices string `protobuf:"bytes,3,opt,name=indices,proto3" json:"indices,omitempty"`
 	// Failed is only for the scheduler. It marks one that can never be met.
-	Failed        bool `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed bool `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
+	// Lost is set with it if that is only because a restore has lost the job. Another may bring that back.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +975,13 @@ func (x *Dependency) GetIndices() string {
 func (x *Dependency) GetFailed() bool {
 	if x != nil {
 		return x.Failed
+	}
+	return false
+}
+
+func (x *Dependency) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -7261,13 +7270,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\brefusals\x18\x01 \x01(\rR\brefusals\"=\n" +
 	"\x05Array\x12\x18\n" +
 	"\aindices\x18\x01 \x01(\tR\aindices\x12\x1a\n" +
-	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\x85\x02\n" +
+	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\x99\x02\n" +
 	"\n" +
 	"Dependency\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tutti.v1.Dependency.KindR\x04kind\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
 	"\aindices\x18\x03 \x01(\tR\aindices\x12\x16\n" +
-	"\x06failed\x18\x04 \x01(\bR\x06failed\"\x83\x01\n" +
+	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x83\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +

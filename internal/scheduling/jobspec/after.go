@@ -26,6 +26,9 @@ const NeverMet = "it can never have "
 // NeverMetByArray begins that of each task of such an array.
 const NeverMetByArray = "its array can never have "
 
+// NeedsLost begins that of a job or a task for which only a restore has lost what it waits for.
+const NeedsLost = "a restore has lost the job that it needs for "
+
 // kindWords is indexed by kind.
 var kindWords = []string{"", "afterok", "afterany", "afternotok", "aftercorr", "singleton"}
 
@@ -183,7 +186,7 @@ func checkAfter(after []*tuttiv1.Dependency) error {
 		return fmt.Errorf("the singleton would wait for %d ordinary jobs with its name, over the limit of %d; an array counts as one", n, maxNamesakes)
 	}
 	for _, d := range after {
-		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) || d.Failed {
+		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) || d.Failed || d.Lost {
 			return fmt.Errorf("the dependency on job %d needs a kind: after ok, after any or after not ok", d.GetJob())
 		}
 		if d.Kind == tuttiv1.Dependency_KIND_SINGLETON && d.Job != 0 && core.GroupOf(d.Job) == core.ParentGroup {

@@ -153,7 +153,7 @@ func (l *Lobby) cross(id uint64, after []*tuttiv1.Dependency, canceller string, 
 		case w == nil || w.end == nil || d.Failed && !revives(w.end, d, keepWaiting):
 			rest = append(rest, d)
 		case w.end.Lost, !meets(w.end.State, d) && keepWaiting:
-			rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})
+			rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true, Lost: w.end.Lost})
 		case !meets(w.end.State, d):
 			return nil, whyCancelled(d, w.end.State)
 		case canceller != "" && w.end.Cancelled:

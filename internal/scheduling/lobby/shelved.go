@@ -41,5 +41,5 @@ func union[T cmp.Ordered](a, b []T) []T {
 // revives reports whether an end meets a dependency that had failed. An afternotok that keeps waiting
 // may have failed because its job completed, which no restore undoes.
 func revives(end *wire.JobNews_End, d *tuttiv1.Dependency, keepWaiting bool) bool {
-	return meets(end.State, d) && (!keepWaiting || d.Kind != tuttiv1.Dependency_KIND_AFTER_NOT_OK)
+	return meets(end.State, d) && (d.Lost || !keepWaiting || d.Kind != tuttiv1.Dependency_KIND_AFTER_NOT_OK)
 }

@@ -39,7 +39,7 @@ func Explain(s *tuttiv1.Summary, t *rows.Ticket, stuckOn *tuttiv1.Dependency) {
 		s.Start = 0
 		s.Cause, s.Reason = why(t)
 		if stuckOn != nil && s.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY {
-			s.Reason = jobspec.NeverMetByArray + jobspec.FormatAfter(stuckOn) + ": change the array with tutti after, or cancel it"
+			s.Reason = whyUnmet(jobspec.NeverMetByArray, stuckOn) + ": change the array with tutti after, or cancel it"
 		}
 	} else if t.GetRestored() != 0 && !jobspec.Finished(s.State) {
 		s.Cause = holdOn(t)
@@ -62,7 +62,7 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 	case t.Hold != 0:
 		return t.Hold, "an admin holds it" + doubt
 	case failed >= 0:
-		return tuttiv1.Cause_CAUSE_DEPENDENCY, jobspec.NeverMet + jobspec.FormatAfter(t.After[failed]) + ": change that with tutti after, or cancel it"
+		return tuttiv1.Cause_CAUSE_DEPENDENCY, whyUnmet(jobspec.NeverMet, t.After[failed]) + ": change that with tutti after, or cancel it"
 	case len(t.After) > maxNamed:
 		return tuttiv1.Cause_CAUSE_DEPENDENCY,
 			fmt.Sprintf("it waits for %s and %d more", jobspec.FormatAfter(t.After[:maxNamed]...), len(t.After)-maxNamed)
@@ -72,6 +72,14 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 		return t.Outside, "its array waits for other jobs to end"
 	}
 	return t.Outside, "its array has as many tasks under way as its throttle allows"
+}
+
+// whyUnmet explains a dependency that has failed, given the words for one that never can be met.
+func whyUnmet(never string, d *tuttiv1.Dependency) string {
+	if d.Lost {
+		never = jobspec.NeedsLost
+	}
+	return never + jobspec.FormatAfter(d)
 }
 
 // revised returns a copy of a ticket, which may be nil, for the caller to change.
