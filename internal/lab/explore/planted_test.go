@@ -71,7 +71,7 @@ var bugs = []bug{
 	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil &&", "if true &&"},
 	{"chains: a singleton waits only for the latest", "scheduling/lobby/settle.go", "rest = append(rest, l.nextNamesake(id)...)", ""},
 	{"chains: a task follows the wrong counterpart", "scheduling/jobspec/after.go", "TaskID(d.Job, place)", "TaskID(d.Job, place/2)"},
-	{"chains: a job that keeps waiting is let in", "scheduling/lobby/settle.go", "rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})", ""},
+	{"chains: a job that keeps waiting is let in", "scheduling/lobby/settle.go", "rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true, Lost: w.end.Lost})", ""},
 	{"chains: a job that keeps waiting is cancelled", "scheduling/lobby/settle.go", "&& keepWaiting:", "&& keepWaiting && false:"},
 	{"chains: a job that is starting takes new dependencies", "scheduling/lobby/depend.go", "!ok || job.Begun || job.Fenced", "!ok || job.Fenced"},
 	{"chains: new dependencies are not awaited", "scheduling/lobby/depend.go", "l.awaitAll(id, unmet)", ""},
