@@ -84,10 +84,8 @@ func TestBridgeHoldsAPieceThatFailsAfterACutAmongItsNodes(t *testing.T) {
 		if !held && job.Attempt > 1 {
 			t.Skip("the cut outlasted a lease that was slow to grow")
 		}
-		var wrong error
-		if job.Summary.State == tuttiv1.State_STATE_FAILED {
-			wrong = fmt.Errorf("it has failed for good: %s", job.Summary.Reason)
+		if !held || !strings.Contains(job.Summary.Reason, "cut off") {
+			t.Errorf("it is %v", job.Summary)
 		}
-		knownbug.Expect(t, "E11", wrong)
 	})
 }

@@ -200,7 +200,9 @@ type BridgeHold struct {
 	// Emptied counts the nodes of the jobs that its pilots were sent to preempt.
 	Emptied int32 `protobuf:"varint,620,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// StageIns is as in a Report.
-	StageIns      []*wire.RunStatus `protobuf:"bytes,780,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
+	StageIns []*wire.RunStatus `protobuf:"bytes,780,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
+	// Abandoned has the pilots that were given up during their stage-ins, for as long as their statuses have fences.
+	Abandoned     []*BridgeHold_Piece `protobuf:"bytes,13,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *BridgeHold) GetEmptied() int32 {
 func (x *BridgeHold) GetStageIns() []*wire.RunStatus {
 	if x != nil {
 		return x.StageIns
+	}
+	return nil
+}
+
+func (x *BridgeHold) GetAbandoned() []*BridgeHold_Piece {
+	if x != nil {
+		return x.Abandoned
 	}
 	return nil
 }
@@ -800,7 +809,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x84\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xc0\r\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -818,7 +827,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x06reason\x18\f \x01(\tR\x06reason\x12\x15\n" +
 	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x12\x19\n" +
 	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x123\n" +
-	"\tstage_ins\x18\x8c\x06 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x1a\xce\x01\n" +
+	"\tstage_ins\x18\x8c\x06 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12:\n" +
+	"\tabandoned\x18\r \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\tabandoned\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x12\n" +
@@ -907,18 +917,19 @@ var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	12, // 8: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
 	13, // 9: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
 	14, // 10: tutti.rows.BridgeHold.stage_ins:type_name -> tutti.wire.RunStatus
-	15, // 11: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
-	15, // 12: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
-	6,  // 13: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
-	5,  // 14: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
-	14, // 15: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	14, // 16: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
-	9,  // 17: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 11: tutti.rows.BridgeHold.abandoned:type_name -> tutti.rows.BridgeHold.Piece
+	15, // 12: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
+	15, // 13: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
+	6,  // 14: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
+	5,  // 15: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
+	14, // 16: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
+	14, // 17: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
+	9,  // 18: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }

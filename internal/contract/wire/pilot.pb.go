@@ -179,7 +179,11 @@ type PilotCall struct {
 	// PassOn, in a connection's first call, has a replica that does not lead join that connection to the one that does.
 	PassOn bool `protobuf:"varint,15,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	// Delivering says that its script has completed, and that its tunnels still have some of what it sent.
-	Delivering    bool `protobuf:"varint,16,opt,name=delivering,proto3" json:"delivering,omitempty"`
+	Delivering bool `protobuf:"varint,16,opt,name=delivering,proto3" json:"delivering,omitempty"`
+	// Guard, if set, names the node of a guard that calls because it cannot hear its pilot. Only the token, pass_on and
+	// swept are then set, and swept is of that node alone. The answer has kill once the piece is over, and dismissed
+	// once nothing more is wanted of the guard.
+	Guard         string `protobuf:"bytes,17,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +358,13 @@ func (x *PilotCall) GetDelivering() bool {
 	return false
 }
 
+func (x *PilotCall) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
+}
+
 // Staging is how far a stage-in has come.
 type Staging struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +427,8 @@ type Findings struct {
 	// Basis and exited_with_zero are as in a RunStatus.
 	Basis          Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
 	ExitedWithZero bool  `protobuf:"varint,3,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
-	// Silent names a node that may have tasks of the job for as long after the end as lingers says.
+	// Silent is a host list of the nodes whose guards have not said that they are empty. Each may have tasks of the job
+	// for as long after the end as lingers says. If the job was not swept, an empty list stands for all its nodes.
 	Silent        string `protobuf:"bytes,4,opt,name=silent,proto3" json:"silent,omitempty"`
 	Lingers       int64  `protobuf:"varint,5,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -720,7 +732,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xfd\x04\n" +
+	" \x01(\x05R\x04gpus\"\x93\x05\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -746,7 +758,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\apass_on\x18\x0f \x01(\bR\x06passOn\x12\x1e\n" +
 	"\n" +
 	"delivering\x18\x10 \x01(\bR\n" +
-	"deliveringJ\x04\b\x05\x10\x06\"7\n" +
+	"delivering\x12\x14\n" +
+	"\x05guard\x18\x11 \x01(\tR\x05guardJ\x04\b\x05\x10\x06\"7\n" +
 	"\aStaging\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xad\x01\n" +

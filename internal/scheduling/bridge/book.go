@@ -24,6 +24,8 @@ type book struct {
 	standing map[uint64]*hold
 	// pilots has the pieces by their tokens.
 	pilots map[string]*piece
+	// abandoned has those that were given up during their stage-ins, until their nodes are empty.
+	abandoned map[string]*piece
 	// barred has, by job, the workflows whose holds were given up lately.
 	barred map[uint64]ban
 	vetoes map[uint64]holdVetoes
@@ -43,6 +45,7 @@ type book struct {
 func (b *book) start() {
 	b.vetoes = map[uint64]holdVetoes{}
 	b.barred, b.exiting, b.spared = map[uint64]ban{}, map[jobKey]core.Time{}, map[uint64]spare{}
+	b.abandoned = map[string]*piece{}
 	for _, row := range b.loaded {
 		b.wake(b.add(row))
 	}
@@ -61,6 +64,9 @@ func (b *book) add(row *rows.BridgeHold) *hold {
 	}
 	b.holds[h.id] = h
 	b.followPieces(h)
+	for _, row := range row.Abandoned {
+		b.followAbandoned(h, row)
+	}
 	if row.Phase < going {
 		b.standing[h.id.Job] = h
 		b.line.partFor(row.Part)
@@ -74,6 +80,7 @@ func (b *book) remove(h *hold) {
 		b.leave(h)
 	}
 	b.dropPieces(h)
+	maps.DeleteFunc(b.abandoned, func(_ string, p *piece) bool { return p.hold == h })
 	b.timers.Stop(&h.timer)
 	delete(b.holds, h.id)
 	b.env.Delete(h.key())
@@ -119,6 +126,9 @@ func (b *book) scanned() {
 			p.noteJob()
 			p.noteSilence()
 		}
+		for _, p := range slices.Concat(h.pieces, h.abandoned) {
+			p.noteListed()
+		}
 		if b.trouble == "" && h.row.Phase < going {
 			b.inspect(h)
 		}
@@ -154,6 +164,7 @@ func (b *book) step(h *hold) {
 	case h.row.Phase != ended && h.row.Committed != nil:
 		b.stepCommitted(h)
 	}
+	b.awaitAbandoned(h)
 	for _, p := range h.pieces {
 		if p.row.Status.Unheard != "" {
 			b.awaitWord(p)

@@ -72,7 +72,6 @@ func (p *piece) weigh() {
 		status.Untold = status.Outcome == wire.Outcome_OUTCOME_COMPLETED && status.Basis == twoReadings
 		if jobspec.Lost(status.Outcome) {
 			status.ExitedWithZero = ending.ExitedWithZero
-			p.fence(ending.Unheard, core.Time(ending.Fence))
 		}
 	case !j.exited():
 		p.weighSilence()
@@ -105,5 +104,4 @@ func (p *piece) weighSilence() {
 			status.Basis = twoReadings
 		}
 	}
-	p.fence(first, p.surelyStopped())
 }

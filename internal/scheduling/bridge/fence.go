@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,52 +14,161 @@ import (
 	"tutti/internal/text/units"
 )
 
-// A node that Slurm has given up may only be cut off. So a piece that ended with no word from it has a fence, and
-// may yet be corrected. That lasts until Slurm has the node back, since it then ends what is left of the job there.
+// Slurm calls a job over while a node that it has given up still runs it. So whatever a pilot was told to run, and however
+// that ended, each of its nodes is unheard, and the piece has a fence, until one of these shows that the node is empty:
+//  1. Its guard says so, to the pilot or to the bridge, once the job can begin no more steps.
+//  2. Slurm has ended the job, and has since had the node in service for goneAfter, while its guard has not said otherwise.
+//     The node's own slurmd has then killed the job there. That is all that can be known if it killed the guard too.
+//  3. An admin declares it dead.
+//  4. The fence runs out, by which time the guard has emptied the node unasked, and the watchdog has frozen the script.
+//
+// No guard answers for the script, so its node needs the pilot's word too. That word may correct the outcome, even past the fence.
 
-// wordTime is how long after its end a piece may be corrected.
-const wordTime = units.Day
+const (
+	// wordTime is how long after its end a piece may be corrected.
+	wordTime = units.Day
+	// longestName bounds a node's.
+	longestName = 255
+)
 
-// anyOut reports whether Slurm lacks some node of a host list, or has it out of service.
-func (v *view) anyOut(list string) bool {
-	nodes, all := v.find(list)
-	return !all || slices.ContainsFunc(nodes, func(n int32) bool { return v.Nodes[n].Down || v.Nodes[n].Drained })
+// sightings is what this leader has seen of a pilot's nodes. A new one begins afresh, which only makes it wait longer.
+type sightings struct {
+	// listed is when Slurm last had the job, and doubted when each node was last out of service or had tasks.
+	listed  core.Time
+	doubted map[string]core.Time
+	// emptied has the nodes whose guards have said so.
+	emptied map[string]bool
 }
 
-// surelyStopped returns when a silent pilot's script has met its limit, its lease or its fence. No lease is
-// more than a step beyond the last that the pilot has confirmed.
-func (p *piece) surelyStopped() core.Time {
-	h, status := p.hold, p.row.Status
-	lease := max(time.Duration(status.Lease), core.LeaseStep) + core.LeaseStep
-	frozen := max(core.Time(status.Ended), p.heard).Add(pilot.FenceTime)
-	life := min(h.limit()+tailOf(h.row.Part)-tail, lease)
-	return min(h.start().Add(life+life/driftDivisor), frozen).Add(tail)
+func newSightings(now core.Time) sightings {
+	return sightings{listed: now, doubted: map[string]core.Time{}, emptied: map[string]bool{}}
 }
 
-// fence says that some nodes, if there are any, may run the piece until a time.
-func (p *piece) fence(nodes string, until core.Time) {
-	if nodes != "" {
-		p.row.Status.Unheard, p.row.Status.Fence = nodes, int64(until)
-		p.backBy = p.hold.env.Now().Add(callGap) // One scan may show the job's end, and not yet the node's.
+// noteListed follows each scan.
+func (p *piece) noteListed() {
+	if !p.gone() {
+		p.listed = p.hold.env.Now()
 	}
+}
+
+// isOut reports whether Slurm lacks a node, or has it out of service.
+func (v *view) isOut(name string) bool {
+	n, known := v.places[name]
+	return !known || v.Nodes[n].Out()
+}
+
+func (v *view) anyOut(list string) bool { return slices.ContainsFunc(namesIn(list), v.isOut) }
+
+func namesIn(list string) []string {
+	names, _ := hostlist.Expand(list) // A bad list names nothing.
+	return names
+}
+
+// serveGuard takes the call of a guard that cannot hear its pilot. Like a pilot's, it is only its owner's word.
+func (b *book) serveGuard(m *wire.PilotCall) *wire.PilotOrders {
+	p := cmp.Or(b.pilots[m.Token], b.abandoned[m.Token])
+	if p == nil {
+		return &wire.PilotOrders{Kill: wire.Outcome_OUTCOME_KILLED_ALONE, Dismissed: true}
+	}
+	orders, j := &wire.PilotOrders{}, p.job()
+	if p.abandoned || p.row.Ending != nil || p.row.Status.Ended != 0 {
+		orders.Kill = wire.Outcome_OUTCOME_KILLED_ALONE
+	}
+	switch {
+	case len(m.Guard) > longestName || len(p.emptied)+len(p.doubted) > 2*int(sizeOf(p.hold.row.Part)):
+		// That bounds what a caller can make it keep.
+	case !m.Swept:
+		p.doubted[m.Guard] = b.env.Now()
+	case p.row.Ending != nil || p.gone() || j != nil && j.State >= Completing:
+		p.emptied[m.Guard], orders.Dismissed = true, true
+	}
+	return orders
+}
+
+// fence follows the end of a piece. One that is corrected keeps what has been learnt of its nodes.
+func (p *piece) fence(first bool) {
+	status, ending := p.row.Status, p.row.Ending
+	if first {
+		status.Unheard, status.Fence = status.Nodes, int64(core.Never)
+	}
+	if ending.GetEnded() != 0 || ending.GetUnheard() != "" {
+		unswept := map[string]bool{}
+		for _, name := range namesIn(ending.Unheard) {
+			unswept[name] = true
+		}
+		p.hear(func(name string) bool { return !unswept[name] })
+	}
+	p.hear(p.isEmpty)
+}
+
+// hear strikes some nodes off the unheard, and brings the fence forward to what the others need.
+func (p *piece) hear(isEmpty func(name string) bool) {
+	status := p.row.Status
+	unheard := slices.DeleteFunc(namesIn(status.Unheard), isEmpty)
+	status.Unheard, status.Fence = hostlist.Compress(unheard), min(status.Fence, int64(p.surelyStopped(unheard)))
+	if p.hold.env.Now() < core.Time(status.Fence) {
+		return
+	}
+	if status.Fence = 0; !slices.ContainsFunc(unheard, p.mayRunScript) {
+		status.Unheard = ""
+	}
+}
+
+func (p *piece) isEmpty(name string) bool {
+	h := p.hold
+	if h.fresh() && h.view.isOut(name) {
+		p.doubted[name] = h.env.Now()
+	}
+	return p.emptied[name] && !p.mayRunScript(name) || h.fresh() && p.gone() && h.view.at >= max(p.listed, p.doubted[name]).Add(goneAfter)
+}
+
+// mayRunScript reports whether a node may be the first of a pilot that had go, and has neither told of its end nor exited.
+func (p *piece) mayRunScript(name string) bool {
+	j := p.job()
+	return !p.abandoned && p.row.Ending == nil && !j.exited() && (j == nil || j.First == "" || j.First == name)
+}
+
+// surelyStopped returns when some nodes will run nothing of the piece, even if they are never heard again.
+func (p *piece) surelyStopped(nodes []string) core.Time {
+	h, status := p.hold, p.row.Status
+	if len(nodes) == 0 {
+		return 0
+	} else if p.abandoned {
+		return h.env.Now().Add(pilot.Patience + core.LeaseStep + tail) // The pilot gives its gate up, and then its guards' lease ends.
+	}
+	after := func(life time.Duration) core.Time { return h.start().Add(life + life/driftDivisor) }
+	// No lease is more than a step beyond the last that the pilot has confirmed.
+	leaseEnds := after(max(time.Duration(status.Lease), core.LeaseStep) + core.LeaseStep)
+	// A guard waits for the node timeout after its pilot's last word.
+	stopped := h.env.Now().Add(h.nodeTimeout())
+	if slices.ContainsFunc(nodes, p.mayRunScript) {
+		stopped = min(after(h.limit()+tailOf(h.row.Part)-tail), max(core.Time(status.Ended), p.heard).Add(pilot.FenceTime))
+		if len(nodes) > 1 {
+			stopped = stopped.Add(h.nodeTimeout())
+		}
+	}
+	if fence := core.Time(p.row.Ending.GetFence()); fence != 0 {
+		return min(fence, leaseEnds.Add(tail))
+	}
+	return min(stopped, leaseEnds).Add(tail)
 }
 
 // awaitWord follows a piece that has ended with some nodes unheard.
 func (b *book) awaitWord(p *piece) {
 	h, status := p.hold, p.row.Status
-	p.readReceipt()
-	if p.row.Ending != nil && status.ScriptEnded == 0 {
-		b.correct(p)
+	unheard, fence := status.Unheard, status.Fence
+	if !p.abandoned {
+		if p.readReceipt(); p.row.Ending != nil && status.ScriptEnded == 0 {
+			b.correct(p)
+		}
+		if b.reached(h, core.Time(status.Ended).Add(wordTime)) && status.Fence == 0 {
+			status.Unheard = ""
+		}
 	}
-	if b.fresh() && b.view.anyOut(status.Unheard) {
-		p.backBy = b.env.Now().Add(goneAfter)
+	if p.hear(p.isEmpty); status.Fence != 0 {
+		b.wakeAt(h, core.Time(status.Fence))
 	}
-	switch {
-	case b.fresh() && b.view.at >= p.backBy, b.reached(h, core.Time(status.Ended).Add(wordTime)):
-		status.Unheard, status.Fence = "", 0
-		h.save()
-	case status.Fence != 0 && b.reached(h, core.Time(status.Fence)):
-		status.Fence = 0
+	if status.Unheard != unheard || status.Fence != fence {
 		h.save()
 	}
 }
@@ -66,7 +176,7 @@ func (b *book) awaitWord(p *piece) {
 // correct takes the ending of a piece that had ended without one.
 func (b *book) correct(p *piece) {
 	status := p.row.Status
-	status.Untold, status.Unheard, status.Fence = false, "", 0
+	status.Untold = false
 	if status.Basis == wire.Basis_BASIS_SILENCE {
 		status.Basis = wire.Basis_BASIS_UNSPECIFIED
 	}
@@ -78,16 +188,15 @@ func (b *book) correct(p *piece) {
 
 // declareDead takes an admin's word that some nodes run nothing.
 func (b *book) declareDead(list string) error {
-	names, _ := hostlist.Expand(list) // A bad list names nothing.
+	names := namesIn(list)
 	if !b.fresh() {
 		return connect.Errorf(connect.CodeUnavailable, "%s: %s", b.cluster.Name, b.obstacle())
-	} else if i := slices.IndexFunc(names, func(name string) bool { return !b.view.anyOut(name) }); i >= 0 {
+	} else if i := slices.IndexFunc(names, func(name string) bool { return !b.view.isOut(name) }); i >= 0 {
 		return connect.Errorf(connect.CodeFailedPrecondition, "Slurm has %s in service: set it down there first", names[i])
 	}
-	for _, p := range inOrder(b.pilots) {
-		unheard, _ := hostlist.Expand(p.row.Status.Unheard) // It is empty, or a host list.
-		if len(unheard) > 0 && !slices.ContainsFunc(unheard, func(name string) bool { return !slices.Contains(names, name) }) {
-			p.row.Status.Unheard, p.row.Status.Fence = "", 0
+	for _, p := range slices.Concat(inOrder(b.pilots), inOrder(b.abandoned)) {
+		if p.row.Status.Unheard != "" {
+			p.hear(func(name string) bool { return slices.Contains(names, name) })
 			p.hold.save()
 			b.wake(p.hold)
 		}

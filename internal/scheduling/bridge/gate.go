@@ -120,6 +120,9 @@ func (h *hold) lateness() trouble {
 	if err := h.refused[h.row.Committed.Reservation.Number]; err != nil {
 		return trouble{why: "Slurm refused its reservation: " + err.Error()}
 	}
+	if len(h.abandoned) > 0 {
+		return trouble{why: "a prepare command that was given up may still be running on " + h.abandoned[0].row.Status.Unheard}
+	}
 	for _, p := range h.pieces {
 		switch j := p.job(); {
 		case j == nil && p.failure != nil:

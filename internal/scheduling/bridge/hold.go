@@ -33,6 +33,8 @@ type hold struct {
 	row *rows.BridgeHold
 	// pieces match row.Pieces.
 	pieces []*piece
+	// abandoned match row.Abandoned.
+	abandoned []*piece
 
 	// owesHeld is set while the parent waits to hear of the tentative claim.
 	owesHeld bool
@@ -153,7 +155,7 @@ func (h *hold) describe() *wire.Report {
 	}
 	switch {
 	case row.Phase == ended:
-		r.Phase, r.StageIns = wire.Phase_PHASE_ENDED, row.StageIns
+		r.Phase, r.StageIns, r.Lingers = wire.Phase_PHASE_ENDED, row.StageIns, len(row.Abandoned) > 0
 	case row.Phase == going:
 		r.Phase = wire.Phase_PHASE_GOING
 	case row.Kept != row.Committed.GetRevision():

@@ -45,8 +45,9 @@ type piece struct {
 	offset time.Duration
 	// seen is since when its job is known to have been running, or zero.
 	seen core.Time
-	// backBy is when its unheard nodes will have been back in service for long enough, unless a scan shows them out.
-	backBy core.Time
+	sightings
+	// abandoned marks one that is kept only for its stage-in's fence. It has no index.
+	abandoned bool
 	// unready is when it was last seen on its way to the gate, and timed is set once it has been there.
 	unready core.Time
 	timed   bool
@@ -65,7 +66,7 @@ func (b *book) followPieces(h *hold) {
 
 func (b *book) follow(h *hold, index int, row *rows.BridgeHold_Piece) *piece {
 	now := b.env.Now()
-	b.pilots[row.Token] = &piece{hold: h, index: index, row: row, heard: now, spoke: now, told: now, backBy: now.Add(goneAfter)}
+	b.pilots[row.Token] = &piece{hold: h, index: index, row: row, heard: now, spoke: now, told: now, sightings: newSightings(now)}
 	return b.pilots[row.Token]
 }
 
@@ -77,6 +78,9 @@ func (b *book) dropPieces(h *hold) {
 }
 
 func (b *book) drop(p *piece) {
+	if p.row.StagedFrom != 0 && p.isToStage() {
+		b.abandon(p)
+	}
 	p.chargeStageIn()
 	p.answer(&wire.PilotOrders{Dismissed: true})
 	delete(b.pilots, p.row.Token)
@@ -104,8 +108,10 @@ func (p *piece) receiptKey() jobKey {
 // job returns the pilot's job as Slurm last had it, or nil. After go, no other with its label can
 // stand in for it: not one that a former leader submitted too, and not the same one requeued.
 func (p *piece) job() *Job {
-	if h := p.hold; h.view != nil && h.row.Phase >= going && p.row.Job != 0 {
+	if h := p.hold; h.view != nil && (h.row.Phase >= going || p.abandoned) && p.row.Job != 0 {
 		return h.view.byID[p.jobID()]
+	} else if p.abandoned {
+		return nil
 	}
 	return p.hold.ownJob(p.key())
 }

@@ -65,8 +65,10 @@ func (b *book) awaitEmptyNodes(p *piece) {
 }
 
 func (p *piece) end(at int64) {
+	first := p.row.Status.Ended == 0
 	p.row.Status.Ended, p.row.Status.ScriptEnded = at, p.row.Ending.GetScriptEnded()
 	p.weigh()
+	p.fence(first)
 	charge(p.row, p.hold.row.Part.Pieces[p.index].Nodes)
 	p.hold.save()
 }

@@ -20,6 +20,10 @@ func (b *Bridge) Serve(call *core.Call) {
 			b.env.Reply(call, nil, connect.NewError(connect.CodeUnavailable, "Slurm is out of reach"))
 			return
 		}
+		if request.Guard != "" {
+			b.env.Reply(call, b.book.serveGuard(request), nil)
+			return
+		}
 		b.book.servePilot(call, request)
 	case *tuttiv1.StatusRequest:
 		b.env.Reply(call, b.status(), nil)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -35,6 +36,33 @@ func (p *piece) beginStageIn() *wire.StartShare {
 	return &wire.StartShare{
 		Job: h.id.Job, Attempt: h.id.Number, Task: p.task(),
 		Setting: &wire.Setting{Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start())},
+	}
+}
+
+// A pilot that is given up during its stage-in is kept, with a fence, until its nodes are empty. Meanwhile its
+// hold begins no other stage-in, without which it cannot start, and lingers if it ends.
+
+// abandon is for a piece that is being dropped.
+func (b *book) abandon(p *piece) {
+	h := p.hold
+	p.row.Ending, h.row.Abandoned = nil, append(h.row.Abandoned, p.row)
+	b.followAbandoned(h, p.row).fence(true)
+}
+
+func (b *book) followAbandoned(h *hold, row *rows.BridgeHold_Piece) *piece {
+	p := &piece{hold: h, row: row, abandoned: true, sightings: newSightings(b.env.Now())}
+	h.abandoned, b.abandoned[row.Token] = append(h.abandoned, p), p
+	return p
+}
+
+// awaitAbandoned forgets those whose fences are over.
+func (b *book) awaitAbandoned(h *hold) {
+	for i, p := range slices.Backward(h.abandoned) {
+		if b.awaitWord(p); p.row.Status.Fence == 0 {
+			h.abandoned, h.row.Abandoned = slices.Delete(h.abandoned, i, i+1), slices.Delete(h.row.Abandoned, i, i+1)
+			delete(b.abandoned, p.row.Token)
+			h.save()
+		}
 	}
 }
 

@@ -85,11 +85,17 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 	case p.latest.GetMissing() != "" && p.kill() == 0 && fellShort(p.latest.Share.GetOutcome()):
 		// The pilot keeps its ending back until it knows what has become of that node.
 		return &wire.RunStatus{Outcome: p.latest.Share.Outcome, ExitCode: p.latest.Share.ExitCode}, false
-	case j != nil && j.State == Completing && p.latest.GetKill() == wire.Outcome_OUTCOME_NODE_FAILURE && p.latest.Share.GetOutcome() == p.latest.Kill:
-		// It is in its grace, and its partners are to have theirs meanwhile.
-		return &wire.RunStatus{Outcome: cmp.Or(j.Likely, p.latest.Kill), Detail: fmt.Sprintf("Slurm is ending its job %d", j.ID)}, false
+	case j != nil && j.State == Completing && p.isCutShort(j):
+		// Slurm may take all of KillWait over it, and its partners are to have their grace meanwhile.
+		return &wire.RunStatus{Outcome: cmp.Or(j.Likely, wire.Outcome_OUTCOME_NODE_FAILURE), Detail: fmt.Sprintf("Slurm is ending its job %d", j.ID)}, false
 	}
 	return nil, false
+}
+
+// isCutShort reports whether a job that Slurm is ending has a script in its grace, or a pilot that was killed.
+func (p *piece) isCutShort(j *Job) bool {
+	inGrace := p.latest.GetKill() == wire.Outcome_OUTCOME_NODE_FAILURE && p.latest.Share.GetOutcome() == p.latest.Kill
+	return inGrace || !pilot.Ran(j.ExitCode) && p.kill() == 0 && p.silence() >= callGap
 }
 
 func fellShort(outcome wire.Outcome) bool {

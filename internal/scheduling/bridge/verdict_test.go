@@ -52,7 +52,7 @@ func started(t *testing.T) *flown {
 
 func (f *flown) pass(seconds int) {
 	for range 2 * seconds {
-		if orders, _ := f.lastOrders(); orders.GetDismissed() {
+		if f.lastOrders().GetDismissed() {
 			f.dismissed = true
 		}
 		if !f.silent && !f.dismissed {
@@ -63,12 +63,12 @@ func (f *flown) pass(seconds int) {
 	}
 }
 
-func (f *flown) lastOrders() (*wire.PilotOrders, bool) {
+func (f *flown) lastOrders() *wire.PilotOrders {
 	if f.answer == nil {
-		return nil, false
+		return nil
 	}
-	orders, ok := f.answer.Response.(*wire.PilotOrders)
-	return orders, ok
+	orders, _ := f.answer.Response.(*wire.PilotOrders)
+	return orders
 }
 
 func (f *flown) piece() *wire.RunStatus { return f.report().Pieces[0] }

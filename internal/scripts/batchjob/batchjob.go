@@ -28,6 +28,8 @@ const (
 	guardWord = "guard"
 	cleanWord = "clean"
 	stageWord = "stage"
+	// leftoversWord follows a guard's death.
+	leftoversWord = "leftovers"
 	// passWord is followed by the name or number of a signal, as in pass-USR1.
 	passWord = "pass-"
 )
@@ -74,7 +76,10 @@ func Main(args []string) (int, error) {
 		case flyWord:
 			return fly(dir)
 		case guardWord:
-			return 0, guard(dir)
+			return 0, runGuard(dir)
+		case leftoversWord:
+			killLeftovers()
+			return 0, nil
 		case stageWord:
 			return 0, stage(dir)
 		case cleanWord:

@@ -33,6 +33,8 @@ type flight struct {
 	deafUntil core.Time
 	// deliversUntil is set once a script that may have tunnels has completed.
 	deliversUntil core.Time
+	// ended is set once its share has.
+	ended bool
 	// events carries work for the loop from other goroutines.
 	events chan func()
 }
@@ -156,6 +158,7 @@ func (f *flight) Random() uint64 {
 }
 
 func (f *flight) Call(call *wire.PilotCall) {
+	f.ended = call.Share.GetPhase() == wire.ShareState_PHASE_ENDED
 	call.Delivering = f.isDelivering(call.Share)
 	f.phone.call(call)
 }
@@ -183,7 +186,10 @@ func (f *flight) Findings() *wire.Findings {
 	return f.scripts.findings()
 }
 
-func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }
+// Ready lets the guards' lease run out once the pilot has given its gate up, though it may stay to leave a receipt. That ends any stage-in.
+func (f *flight) Ready() bool {
+	return f.scripts == nil || f.scripts.order != nil || !f.ended && f.scripts.guards.stayReady()
+}
 
 func (f *flight) Missing() (string, core.Time) {
 	if f.scripts == nil {

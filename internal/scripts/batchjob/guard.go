@@ -1,156 +1,180 @@
 package batchjob
 
 import (
-	"context"
-	"fmt"
-	"maps"
 	"os"
 	"os/signal"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
 )
 
 // guardNap bounds each wait, because Go's timers stop while the machine is suspended.
 const guardNap = 250 * time.Millisecond
 
-// guard kills the job's tasks on its node when it is told to, when its deadline passes, and
-// when the pilot is gone. Slurm does none of that while its controller is down, and takes
-// KillWait over it otherwise.
-func guard(dir string) error {
+// A guard kills the job's tasks on its node when it is told to, when its deadline passes, and when the pilot is gone.
+// Slurm does none of that while its controller is down, and takes KillWait over it otherwise. The invariants are:
+//  1. It says that its node is empty only once it has found it so. It says that to the bridge unless the pilot has asked.
+//  2. It empties its node by the end of its lease, and by the node timeout after its pilot's last word. The bridge's fence rests on that.
+type guard struct {
+	*vigil
+	dir    string
+	tasks  *tasks
+	late   lateSteps
+	voice  *voice
+	bridge *bridgeCalls
+	// slurmdHasDied may take long.
+	slurmdHasDied func() bool
+	// ending has Slurm's SIGTERM, or a shutdown's.
+	ending chan os.Signal
+	// Deadline is the end of the lease, which counts from mark.
+	mark, deadline core.Time
+	// grace follows a SIGTERM of its own. It lasts until toldUntil, and empties the node at graceEnds unless the pilot has it stay.
+	grace                time.Duration
+	toldUntil, graceEnds core.Time
+	// warned is when the tasks first had SIGTERM, or zero. They have until overBy once the bridge has said that the piece is over.
+	warned, overBy core.Time
+	// ordered is set if the pilot has called for the sweep.
+	ordered bool
+}
+
+func runGuard(dir string) error {
 	node, daemon := ownNode(), os.Getppid()
-	ending := make(chan os.Signal, 1)
-	signal.Notify(ending, syscall.SIGTERM)
+	g := &guard{
+		vigil: newVigil(), dir: dir, tasks: &tasks{node: node}, late: lateSteps{}, bridge: newBridgeCalls(node), ending: make(chan os.Signal, 1),
+		deadline: core.Never, grace: core.KillGrace, graceEnds: core.Never, overBy: core.Never, slurmdHasDied: watchSlurmd(),
+	}
+	signal.Notify(g.ending, syscall.SIGTERM)
 	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
-	voice := newVoice(node)
-	defer voice.close()
-	voice.say(hereWord, 0)
-	var mark, toldUntil core.Time
-	v, late, naps := newVigil(), lateSteps{}, time.Tick(guardNap)
-	deadline, graceEnds, grace := core.Never, core.Never, core.KillGrace
-	heed := func() {
-		toldUntil, v.answer = watchdog.Now().Add(grace), nil
-		graceEnds = min(graceEnds, toldUntil)
-		voice.say(toldWord, 0)
+	emptied, err := cleanUpAfterDeath(dir)
+	if err != nil {
+		return err
 	}
-	for watchdog.Now() < min(deadline, graceEnds) {
-		v.mourn()
-		if v.silence() >= v.timeout {
-			voice.say(aloneWord, int64(watchdog.Now()-mark))
-			break
-		}
-		select {
-		case <-naps:
-			late.catchUp(node)
-			switch job := v.enquire(); {
-			case job.ended && graceEnds != core.Never && isEmpty(node):
-				graceEnds = 0 // No pilot will have it stay, and Slurm frees the node only well after the guard has gone.
-			case job.ended && job.nodeDown && (graceEnds == core.Never || !job.awaitedHere):
-				deadline = 0 // Slurm cannot reach this node, or has let it go, and the workflow is about to run again.
-			}
-		case <-ending:
-			heed()
-		case line, open := <-v.orders:
-			switch word, number := v.hear(line, open); {
-			case !open && os.Getenv("SLURM_NODEID") == "0":
-				// The pilot may have died with the shell that would clean up after it.
-				if pilotIsGone(dir) {
-					_ = clean(dir) // The tasks must go all the same.
-				}
-				deadline = 0
-			case !open || word == sweepWord:
-				deadline = 0
-			case word == signalWord:
-				late.signal(node, syscall.Signal(number), core.Never)
-			case word == stopWord, word == overdueWord && toldUntil < mark+core.Time(number) && len(ending) == 0:
-				late.signal(node, syscall.SIGTERM, mark+core.Time(number))
-			case word == earlierWord:
-				late.expect(int(number))
-			case word == graceWord:
-				grace = time.Duration(number)
-			case word == stayWord:
-				graceEnds = core.Never
-			case word == markWord:
-				mark = watchdog.Now()
-				voice.say(word, number)
-			case word == untilWord && watchdog.Now() < deadline:
-				deadline = mark + core.Time(number)
-				voice.say(word, number)
-			}
-		}
-	}
-	if deadline != 0 {
-		v.patience = quietTime // A pilot that lives would have put the deadline off, or called for the sweep.
-	}
-	if err := emptyNode(node); err != nil {
+	g.voice = newVoice(node)
+	defer g.voice.close()
+	g.voice.say(hereWord, 0)
+	g.watch()
+	if err := g.tasks.killAll(); err != nil {
 		return err
 	}
 	// The signal that ended the tasks, and so the script, may have come with the order to sweep.
-	if len(ending) > 0 {
-		heed()
+	if len(g.ending) > 0 {
+		g.heed()
 	}
-	voice.say(sweepWord, 0)
+	g.voice.say(sweepWord, 0)
+	if g.ordered {
+		emptied() // Otherwise the script may live, and begin another step.
+	} else {
+		g.bridge.reportEmpty(g.tasks)
+	}
 	// It stays until Slurm ends the job. A controller or a slurmd that is away then finds the step
 	// when it is back, and ends it at once. With no step to find, Slurm keeps the node for a minute more.
-	if graceEnds == core.Never {
-		v.awaitEnd(ending, daemon)
+	if g.graceEnds == core.Never {
+		g.awaitEnd(g.ending, daemon)
 	}
 	return nil
 }
 
-func isEmpty(node string) bool {
-	steps, err := listTasks(node)
-	return err == nil && len(steps) == 0
-}
-
-func emptyNode(node string) error {
-	for ; ; time.Sleep(guardNap / 10) {
-		if reached, err := signalTasks(node, syscall.SIGKILL, func(int, []int) bool { return true }); len(reached) == 0 {
-			return err
+// watch returns once the node is to be emptied.
+func (g *guard) watch() {
+	for naps := time.Tick(guardNap); watchdog.Now() < min(g.deadline, g.overBy) && !g.graceIsOver(); {
+		g.mourn()
+		if g.silence() >= g.timeout {
+			g.voice.say(aloneWord, int64(watchdog.Now()-g.mark))
+			break
 		}
-	}
-}
-
-// signalTasks signals the processes of some of the job's steps, and returns the steps that it has reached.
-// Parents go first, or a shell would take the death of its command for a reason to run the next.
-func signalTasks(node string, signal syscall.Signal, picks func(step int, pids []int) bool) (reached map[int]bool, err error) {
-	steps, err := listTasks(node)
-	maps.DeleteFunc(steps, func(step int, pids []int) bool { return !picks(step, pids) })
-	reached = map[int]bool{}
-	for step, pids := range steps {
-		pids = watchdog.OldestFirst(pids)
-		var spared []int
-		if signal == syscall.SIGTERM {
-			spared = watchdog.SrunsAmong(pids) // Each would kill its tasks, which have their own from the guards.
-		}
-		for _, pid := range pids {
-			if slices.Contains(spared, pid) || syscall.Kill(pid, signal) == nil {
-				reached[step] = true
+		select {
+		case <-naps:
+			g.late.catchUp(g.tasks)
+			if g.silence() >= quietTime {
+				g.bridge.ask()
 			}
+			// No pilot will have it stay, and Slurm frees the node only well after the guard has gone.
+			if (g.enquire().ended && g.graceEnds != core.Never || g.overBy != core.Never) && g.tasks.isEmpty() {
+				return
+			}
+		case orders := <-g.bridge.answers:
+			if g.bridge.heard(); orders.GetKill() != wire.Outcome_OUTCOME_UNSPECIFIED {
+				g.stopAlone()
+			}
+		case <-g.ending:
+			g.heed()
+		case line, open := <-g.orders:
+			if word, number := g.hear(line, open); open && word != sweepWord {
+				g.obey(word, number)
+				continue
+			}
+			// The pilot may have died with the shell that would clean up after it.
+			if g.ordered = open; !open && os.Getenv("SLURM_NODEID") == "0" && pilotIsGone(g.dir) {
+				_ = clean(g.dir) // The tasks must go all the same.
+			}
+			return
 		}
 	}
-	return reached, err
+	g.patience = quietTime // A pilot that lives would have put the deadline off, or called for the sweep.
 }
 
-// listTasks returns the processes of the job's numbered steps, never this one's. Under proctrack/linuxproc, Slurm lists
-// the whole machine for a step that is being launched. Such a list has the guard itself in it, and counts as empty.
-func listTasks(node string) (map[int][]int, error) {
-	// It asks only the node's own step daemons. It also fails if one of those has just ended.
-	output, err := query(context.Background(), os.Getenv(commandsName), "scontrol", "listpids", os.Getenv("SLURM_JOB_ID"), node)
-	if len(output) == 0 {
-		return nil, fmt.Errorf("scontrol listpids: %w", err)
+func (g *guard) obey(word string, number int64) {
+	switch at := g.mark + core.Time(number); {
+	case word == signalWord:
+		g.signal(syscall.Signal(number), core.Never)
+	case word == stopWord, word == overdueWord && g.toldUntil < at && len(g.ending) == 0:
+		g.signal(syscall.SIGTERM, at)
+		g.warn()
+	case word == earlierWord:
+		g.late.expect(int(number))
+	case word == graceWord:
+		g.grace = time.Duration(number)
+	case word == stayWord:
+		g.graceEnds, g.warned = core.Never, 0
+	case word == slurmdWord:
+		go func() { g.voice.say(word, map[bool]int64{true: 1}[g.slurmdHasDied()]) }()
+	case word == markWord:
+		g.mark = watchdog.Now()
+		g.voice.say(word, number)
+	case word == untilWord && watchdog.Now() < g.deadline:
+		g.deadline = at
+		g.voice.say(word, number)
 	}
-	steps := map[int][]int{}
-	for line := range strings.Lines(string(output)) {
-		var pid, job, step int
-		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && !isOwnStep(step) {
-			steps[step] = append(steps[step], pid)
-		}
+}
+
+func (g *guard) signal(signal syscall.Signal, at core.Time) { g.late.signal(g.tasks, signal, at) }
+
+// heed takes a SIGTERM of its own, which the tasks have had too.
+func (g *guard) heed() {
+	g.toldUntil, g.answer = watchdog.Now().Add(g.grace), nil
+	g.graceEnds = min(g.graceEnds, g.toldUntil)
+	g.warn()
+	g.voice.say(toldWord, 0)
+}
+
+func (g *guard) warn() {
+	if g.warned == 0 {
+		g.warned = watchdog.Now()
 	}
-	maps.DeleteFunc(steps, func(_ int, pids []int) bool { return slices.Contains(pids, os.Getpid()) })
-	return steps, nil
+}
+
+// graceIsOver leaves the node to a silent pilot for as long as Slurm says that the job runs on. The signal
+// was then its owner's, or the machine is shutting down and will kill the tasks itself.
+func (g *guard) graceIsOver() bool {
+	if watchdog.Now() < g.graceEnds {
+		return false
+	}
+	if silence := g.silence(); silence < quietTime || silence >= g.timeout-sweepTime || standingOf(os.Getenv(commandsName)).isEnding() {
+		return true
+	}
+	g.graceEnds = watchdog.Now().Add(pilot.FirstVigil)
+	return false
+}
+
+// stopAlone gives the tasks what is left of the grace that follows a node's failure.
+func (g *guard) stopAlone() {
+	if g.warned == 0 && len(g.ending) == 0 {
+		g.signal(syscall.SIGTERM, core.Never)
+	}
+	g.warn()
+	g.overBy = min(g.overBy, g.warned.Add(core.KillGrace))
 }

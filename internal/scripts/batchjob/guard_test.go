@@ -42,12 +42,12 @@ func TestAGuardSparesTheMachineThatSlurmListsForAStepBeingLaunched(t *testing.T)
 	const script = "echo $$; exec sleep 600"
 	bystander, other := startTask(t, script)
 	task, own := startTask(t, script)
-	late := lateSteps{}
+	late, node := lateSteps{}, &tasks{node: "ash1"}
 	late.expect(1)
 	listAsStep(t, other, os.Getpid())
-	late.catchUp("ash1")
+	late.catchUp(node)
 	listAsStep(t, own)
-	late.catchUp("ash1")
+	late.catchUp(node)
 	for cmd, want := range map[*exec.Cmd]syscall.Signal{bystander: syscall.SIGKILL, task: syscall.SIGTERM} {
 		_ = cmd.Process.Kill() // It dies of the first signal.
 		if err := cmd.Wait(); cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() != want {
@@ -65,7 +65,7 @@ func TestAGuardSignalsAShellBeforeItsCommand(t *testing.T) {
 		pids = append(pids, deaf)
 	}
 	listAsStep(t, append(pids, shell.Process.Pid)...)
-	lateSteps{}.signal("ash1", syscall.SIGTERM, core.Never)
+	lateSteps{}.signal(&tasks{node: "ash1"}, syscall.SIGTERM, core.Never)
 	ended := shell.Wait()
 	if _, err := os.Stat(filepath.Join(shell.Dir, "next")); err == nil {
 		t.Errorf("the shell ran its next command, and ended with %v", ended)

@@ -37,7 +37,7 @@ const (
 	overdueWord = "overdue"
 	// earlierWord names a step that is to have the last SIGTERM, though it may have had no task then. Nor has it an answer.
 	earlierWord = "earlier"
-	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout.
+	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout, and a guard's the time since its last.
 	beatWord = "beat"
 	// steadyWord says that the lease has grown, so that the first vigil is over. It has no answer.
 	steadyWord = "steady"
@@ -49,6 +49,8 @@ const (
 	stayWord = "stay"
 	// graceWord gives that grace, if it is longer than the usual one. It has no answer.
 	graceWord = "grace"
+	// slurmdWord asks whether the node's slurmd has died, to which 1 says yes.
+	slurmdWord = "slurmd"
 )
 
 const (
@@ -150,8 +152,9 @@ func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(fun
 			if _, err := fmt.Sscan(lines.Text(), &node, &word, &number); err != nil {
 				continue // A site's task prolog may print too.
 			}
-			roll.hear(node)
-			if word != beatWord {
+			if roll.hear(node); word == beatWord {
+				roll.timeBeat(node, time.Duration(number), watchdog.Now())
+			} else {
 				post(func() { g.hear(node, word, number) })
 			}
 		}

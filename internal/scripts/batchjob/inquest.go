@@ -9,7 +9,9 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/step"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/text/hostlist"
 )
 
 // endedBySlurm is the loss that only Slurm's record can explain.
@@ -17,6 +19,9 @@ const endedBySlurm = "Slurm ended its job"
 
 // slowAnswer is how long the exit of a script whose job was signalled waits for Slurm to say why.
 const slowAnswer = 20 * time.Second
+
+// longestList keeps a receipt within what Slurm takes as a comment. In the place of a longer list, all the nodes are in doubt.
+const longestList = 200
 
 // An inquest finds whether a script came to its end by itself. The watchdog sees only its own
 // node, and a script whose tasks were taken from it may exit with any code.
@@ -35,6 +40,8 @@ type inquest struct {
 	counted                        core.Time
 	// ended is set if an answer was that Slurm has ended the job, or if the batch script has died, after which it does.
 	ended bool
+	// slurmdsBy is until when the guards' word of their slurmds is awaited, or zero.
+	slurmdsBy core.Time
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
 	looked, awake core.Time
 }
@@ -47,6 +54,10 @@ func (s *guardedScripts) openInquest() {
 	}
 	// An answer that comes long after the exit says nothing of which was first.
 	prompt := watchdog.Now() <= s.stopped.Add(sweepTime)
+	if s.state.Outcome == wire.Outcome_OUTCOME_FAILED && s.state.Ran {
+		s.slurmdsBy = watchdog.Now().Add(slowAnswer)
+		s.guards.order(slurmdWord, 0)
+	}
 	s.asking = true
 	s.askAboutExit(prompt, watchdog.Now().Add(slowAnswer))
 }
@@ -83,18 +94,31 @@ func (s *guardedScripts) completedUnderNotice() bool {
 	return (s.explained || s.unanswered && !s.asking) && s.loss == "" && s.state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
 }
 
+// failedAfterCut returns the node that was cut off from the first before the script failed, perhaps only for that, or "".
+func (s *guardedScripts) failedAfterCut() string {
+	cut := s.roll.lastCut()
+	if s.loss != "" || s.state.GetOutcome() != wire.Outcome_OUTCOME_FAILED || s.state.Killed || !step.MayBeFelt(cut.until) ||
+		cut.from >= s.stopped || cut.until < core.Time(s.state.Started) {
+		return ""
+	}
+	return cut.node
+}
+
 // findings returns what the inquest has found, once the end has been told.
 func (s *guardedScripts) findings() *wire.Findings {
 	found := &wire.Findings{Explained: s.explained}
-	if s.completedUnderNotice() || s.lostItsRecord() {
+	if s.completedUnderNotice() || s.lostItsRecord() || s.failedAfterCut() != "" {
 		found.Basis = wire.Basis_BASIS_TWO_READINGS
 	}
-	if s.told == nil || !jobspec.Lost(s.told.Outcome) {
+	if s.told == nil {
 		return found
 	}
-	found.ExitedWithZero = s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED
-	if node, lastWord := s.roll.missing(); node != "" && s.guards.shutDown() == "" {
-		found.Silent, found.Lingers = node, int64(lastWord.Add(time.Duration(s.ticket.NodeTimeout)+quietTime)-watchdog.Now())
+	found.ExitedWithZero = jobspec.Lost(s.told.Outcome) && s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED
+	if nodes, lastWord := s.roll.without(s.guards.said[sweepWord]); nodes != nil {
+		found.Silent, found.Lingers = hostlist.Compress(nodes), max(1, int64(lastWord.Add(time.Duration(s.ticket.NodeTimeout)+quietTime))-s.told.Ended)
+	}
+	if len(found.Silent) > longestList {
+		found.Silent = ""
 	}
 	return found
 }
@@ -164,6 +188,8 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		}
 	case silent != "" && (silent == g.deserter || now >= max(lastWord.Add(time.Duration(s.ticket.NodeTimeout)), s.awake.Add(quietTime))):
 		s.loss = fmt.Sprintf("its node %s fell silent", silent)
+	case g.deadSlurmd() != "" && !s.asking:
+		s.loss = fmt.Sprintf("the slurmd of its node %s had died", g.deadSlurmd())
 	default:
 		return false
 	}
@@ -184,6 +210,9 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 		state.Detail = "it exited with 0 after its Slurm job had SIGTERM, and Slurm did not say why"
 	case s.completedUnderNotice():
 		state.Detail = "it exited with 0 after Slurm's notice of a preemption, which may have killed its tasks"
+	case s.failedAfterCut() != "":
+		state.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
+		state.Detail = fmt.Sprintf("it exited with %d after its node %s had been cut off from the first", state.ExitCode, s.failedAfterCut())
 	case s.lostItsRecord():
 		state.Detail = "something removed its record in " + s.dir
 	}
@@ -192,9 +221,9 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 // inDoubt reports whether the inquest may yet turn an end into a loss. For a silent node, that
 // lasts until it is heard from or given up on.
 func (s *guardedScripts) inDoubt(state *wire.ShareState) bool {
-	if jobspec.Lost(state.Outcome) || state.Outcome == wire.Outcome_OUTCOME_CANCELLED {
+	if jobspec.Lost(state.Outcome) && s.failedAfterCut() == "" || state.Outcome == wire.Outcome_OUTCOME_CANCELLED {
 		return false
 	}
 	silent, _ := s.silentNode()
-	return s.asking || s.counting && !s.recounting || silent != "" && !s.guards.lost
+	return s.asking || s.awaitsSlurmds() || s.counting && !s.recounting || silent != "" && !s.guards.lost
 }

@@ -1,14 +1,12 @@
 package batchjob
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
 )
@@ -67,17 +65,41 @@ func TestAnExitAtSlurmsSignalHasTwoReadingsWhileTheControllerStaysAway(t *testin
 	}
 }
 
-func TestALostPieceHasAFenceForANodeThatWasNeitherSweptNorYetMissed(t *testing.T) {
-	lost := &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true}
-	s := &guardedScripts{
-		ticket: &wire.PilotTicket{NodeTimeout: int64(time.Hour)}, guards: &guards{nodes: 2, lost: true}, roll: newRoll("ash[1-2]"), state: lost, told: lost,
+func TestAnyEndHasAFenceForEachNodeThatWasNotSwept(t *testing.T) {
+	for _, outcome := range []wire.Outcome{wire.Outcome_OUTCOME_NODE_FAILURE, wire.Outcome_OUTCOME_CANCELLED, wire.Outcome_OUTCOME_COMPLETED} {
+		end := &wire.ShareState{Outcome: outcome, Ran: true, Ended: int64(watchdog.Now())}
+		s := &guardedScripts{
+			ticket: &wire.PilotTicket{NodeTimeout: int64(time.Hour)}, roll: newRoll("ash[1-3]"), state: end, told: end,
+			guards: &guards{nodes: 3, lost: true, said: map[string]map[string]int64{}},
+		}
+		s.guards.hear("ash1", sweepWord, 0)
+		if found := s.findings(); found.Silent != "ash[2-3]" || found.Lingers < int64(time.Hour) {
+			t.Errorf("after %v the pilot finds %v", outcome, found)
+		}
 	}
-	for _, node := range s.roll.nodes {
-		s.roll.heard[node] = watchdog.Now().Add(time.Minute) // No stall of this test makes it missing.
+}
+
+func TestOnlyBeatsThatTheNetworkKeptBackShowACut(t *testing.T) {
+	t.Setenv("SLURMD_NODENAME", "ash1")
+	for story, test := range map[string]struct {
+		// For 8 s the second node's beats, or all, are held up. Its guard stalls too, if it makes none meanwhile.
+		all, stalls, cut bool
+	}{"a cut": {cut: true}, "a guard that stalls": {stalls: true}, "a pilot that stalls": {all: true}} {
+		r := newRoll("ash[1-2]")
+		for second := 100; second < 120; second++ {
+			held, now, gap := 105 < second && second < 113, core.Time(second)*core.Time(time.Second), beatPeriod
+			if second == 113 && test.stalls {
+				gap = 8 * time.Second
+			}
+			if !held {
+				r.timeBeat("ash2", gap, now)
+			}
+			if !held || !test.all {
+				r.timeBeat("ash1", beatPeriod, now)
+			}
+		}
+		if cut := r.lastCut(); (cut.node != "") != test.cut {
+			t.Errorf("after %s the last cut is %v", story, cut)
+		}
 	}
-	var wrong error
-	if found := s.findings(); found.Lingers <= 0 {
-		wrong = fmt.Errorf("no guard has swept, and the pilot finds only %v", found)
-	}
-	knownbug.Expect(t, "the next attempt does not wait for a node that is set down just after its slurmd has died", wrong)
 }

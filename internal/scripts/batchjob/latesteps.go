@@ -39,8 +39,8 @@ func (s *guardedScripts) terminateStepsBefore(stopped core.Time) {
 type lateSteps map[int]bool
 
 // signal sends one to the node's tasks of each step that had any at some time.
-func (l lateSteps) signal(node string, signal syscall.Signal, at core.Time) {
-	reached, _ := signalTasks(node, signal, func(_ int, pids []int) bool { // Only the lease depends on the guard.
+func (l lateSteps) signal(t *tasks, signal syscall.Signal, at core.Time) {
+	reached, _ := t.signal(signal, func(_ int, pids []int) bool { // Only the lease depends on the guard.
 		return at == core.Never || slices.ContainsFunc(pids, func(pid int) bool { return watchdog.BeganBefore(pid, at) })
 	})
 	if signal == syscall.SIGTERM {
@@ -55,7 +55,7 @@ func (l lateSteps) expect(step int) {
 	}
 }
 
-func (l lateSteps) catchUp(node string) {
+func (l lateSteps) catchUp(t *tasks) {
 	owed := map[int]bool{}
 	for step, had := range l {
 		if !had {
@@ -63,9 +63,7 @@ func (l lateSteps) catchUp(node string) {
 		}
 	}
 	if len(owed) > 0 {
-		reached, _ := signalTasks(node, syscall.SIGTERM, func(step int, _ []int) bool { return owed[step] }) // As above.
+		reached, _ := t.signal(syscall.SIGTERM, func(step int, _ []int) bool { return owed[step] }) // As above.
 		maps.Copy(l, reached)
 	}
 }
-
-func isOwnStep(step int) bool { return strconv.Itoa(step) == os.Getenv("SLURM_STEP_ID") }

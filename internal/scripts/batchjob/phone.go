@@ -3,17 +3,13 @@ package batchjob
 import (
 	"bufio"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"io"
 	"net"
-	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/wire"
@@ -97,31 +93,20 @@ func (p *phone) talk(conn net.Conn, passOn bool, obey func(*wire.PilotOrders)) e
 	}
 }
 
-// bridgeName is the variable that tells a guard how to call the bridge.
-const bridgeName = "TUTTI_BRIDGE"
-
-// bridgeVariable has none of a ticket's secrets.
-func bridgeVariable(ticket *wire.PilotTicket) string {
-	data, _ := proto.Marshal(&wire.PilotTicket{Addresses: ticket.Addresses, Authority: ticket.Authority, Group: ticket.Group}) // It came in a message.
-	return bridgeName + "=" + base64.StdEncoding.EncodeToString(data)
-}
-
-// ringBridge calls every replica for a guard. What it returns is set once the leader has answered.
-func ringBridge() *atomic.Bool {
-	answered, ticket := &atomic.Bool{}, &wire.PilotTicket{}
-	data, _ := base64.StdEncoding.DecodeString(os.Getenv(bridgeName)) // Its pilot wrote it.
-	_ = proto.Unmarshal(data, ticket)                                 // As above.
-	for _, address := range ticket.Addresses {
-		go func() {
-			p, err := newPhone(ticket)
-			if err != nil {
-				return
-			}
-			if conn, err := p.dialer.Dial("tcp", address); err == nil {
-				p.call(&wire.PilotCall{})
-				_ = p.talk(conn, true, func(*wire.PilotOrders) { answered.Store(true) }) // It ends for want of another call.
-			}
-		}()
+// callOnce returns one replica's answer to a call, which it may pass on, or nil.
+func callOnce(ticket *wire.PilotTicket, address string, call *wire.PilotCall) (answer *wire.PilotOrders) {
+	p, err := newPhone(ticket)
+	if err != nil {
+		return nil
 	}
-	return answered
+	conn, err := p.dialer.Dial("tcp", address)
+	if err != nil {
+		return nil
+	}
+	p.call(call)
+	_ = p.talk(conn, true, func(orders *wire.PilotOrders) { // Only the answer matters.
+		answer = orders
+		conn.Close()
+	})
+	return answer
 }

@@ -76,9 +76,6 @@ func openScripts(dir string, ticket *wire.PilotTicket, post func(func()), fail f
 	return s, nil
 }
 
-// ready keeps the guards on a short lease at the gate, and reports whether they all have it.
-func (s *guardedScripts) ready() bool { return s.order != nil || s.guards.stayReady() }
-
 func (s *guardedScripts) Start(order *wire.StartShare) {
 	s.order, s.lease, s.passed, s.warning = order, order.Lease, order.Lease, order.Task.Script.GetWarning()
 	s.keepGuards()

@@ -18,8 +18,6 @@ type standing struct {
 	ended, preempted bool
 	// nodeDown is set if that was for the failure of a node.
 	nodeDown bool
-	// awaitedHere is set if Slurm has ended it, and keeps this node until it is empty.
-	awaitedHere bool
 	// nodes is set if it runs on.
 	nodes []string
 }
@@ -55,7 +53,6 @@ func readStanding(line string) (job standing) {
 	}
 	job.ended, job.preempted = slices.Contains(endedStates, fields[0]), strings.ContainsAny(fields[1], "0123456789")
 	job.nodeDown = fields[0] == "NODE_FAIL" || slices.Contains(fields[3:], "NodeDown")
-	job.awaitedHere = fields[0] == "COMPLETING" && slices.Contains(jobenv.NodeNames(fields[2]), ownNode())
 	if slices.Contains(runningStates, fields[0]) {
 		job.nodes = jobenv.NodeNames(fields[2])
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
 )
@@ -159,7 +160,9 @@ func awaitStillPulse(silent context.Context, commands string) bool {
 		case string(pulse) != last:
 			last, looks, excuses = string(pulse), 1, 0
 		case looks == stillGaps+1-ringGaps:
-			answered = ringBridge()
+			ring := &atomic.Bool{}
+			answered = ring
+			go func() { ring.Store(callBridge(&wire.PilotCall{}) != nil) }()
 		case looks > stillGaps && answered.Load() && (last == "" || excuses < mostExcuses):
 			looks, excuses = 1, excuses+1
 		case looks > stillGaps:

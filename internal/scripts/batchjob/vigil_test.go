@@ -21,7 +21,10 @@ import (
 
 func TestMain(m *testing.M) {
 	if os.Args[len(os.Args)-1] == guardWord {
-		fmt.Println(guard(""))
+		fmt.Println(runGuard(""))
+		return
+	} else if len(os.Args) > 1 && os.Args[1] == Word {
+		fmt.Println(Main(os.Args[2:]))
 		return
 	}
 	m.Run()
@@ -39,7 +42,7 @@ type wake struct {
 
 func (w wake) play(dir string) (ended bool, err error) {
 	for _, name := range []string{"squeue", "scontrol", "scancel"} {
-		script := strings.Join([]string{"#!/bin/sh", "cd " + dir, w.commands[name], "[ " + name + " = squeue ] || : > ended"}, "\n")
+		script := strings.Join([]string{"#!/bin/sh", "cd " + dir, w.commands[name], "[ " + name + " = squeue -o $1 = show ] || : > ended"}, "\n")
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700); err != nil {
 			return false, err
 		}

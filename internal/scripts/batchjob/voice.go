@@ -3,6 +3,8 @@ package batchjob
 import (
 	"fmt"
 	"time"
+
+	"tutti/internal/scripts/watchdog"
 )
 
 // A voice writes a guard's lines, and its beats. It drops what srun does not take, since a guard
@@ -17,12 +19,14 @@ func newVoice(node string) *voice {
 	v := &voice{node: node, lines: make(chan string, 1024), done: make(chan struct{})}
 	go func() {
 		defer close(v.done)
-		for beats := time.Tick(beatPeriod); ; {
+		for beats, last := time.Tick(beatPeriod), watchdog.Now(); ; {
 			select {
 			case <-beats:
-				fmt.Println(node, beatWord, 0)
-			case line, open := <-v.lines:
-				if !open {
+				now := watchdog.Now()
+				fmt.Println(node, beatWord, int64(now-last))
+				last = now
+			case line := <-v.lines:
+				if line == "" {
 					return
 				}
 				fmt.Println(line)
@@ -41,7 +45,7 @@ func (v *voice) say(word string, number int64) {
 
 // close gives the last lines a moment to go out.
 func (v *voice) close() {
-	close(v.lines)
+	go func() { v.lines <- "" }()
 	select {
 	case <-v.done:
 	case <-time.After(beatPeriod):

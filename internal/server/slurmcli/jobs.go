@@ -78,7 +78,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		return j, matters
 	case state == "COMPLETING":
 		// This hides the state that is to follow, but for the reason.
-		j.State = bridge.Completing
+		j.State, j.ExitCode = bridge.Completing, r.exitCode()
 		switch {
 		case j.Reason == "NodeDown":
 			j.Verdict = wire.Outcome_OUTCOME_NODE_FAILURE

@@ -1,0 +1,84 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"tutti/api/tuttiv1"
+)
+
+// stubbornModel is a step that ignores SIGTERM below a shell that does not. A later attempt notes whether any of it is alive.
+const stubbornModel = `[ $TUTTI_ATTEMPT = 1 ] || { ps -o stat= -p $(cat model-* | xargs | tr ' ' ,) | grep -vc Z > alive; exit 0; }
+echo $SLURM_JOB_ID > job
+srun sh -c 'sh -c "trap \"\" TERM; echo \$\$ > model-$SLURMD_NODENAME; exec sleep 600" >/dev/null 2>&1; echo tidy'
+`
+
+const partnerOfFirstAttempt = "[ $TUTTI_ATTEMPT != 1 ] || sleep 600"
+
+func TestBridgeRunsNoAttemptBesideATaskOfTheLast(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(s *bridgedSite, id uint64){
+		"after a requeue": func(s *bridgedSite, id uint64) { must(s.client.Requeue(s.ctx, id, false))(s) },
+		"on a node that is set down": func(s *bridgedSite, _ uint64) {
+			s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true, "KillWait=120")
+			spec := s.workflow(stubbornModel, partnerOfFirstAttempt)
+			spec.Grace = new(100.0)
+			id := s.submit(spec).Id
+			s.read("model-ash1")
+			s.read("model-ash2")
+			strike(s, id)
+			if alive := s.read("alive"); alive != "0" {
+				t.Errorf("%s of the first attempt's tasks were alive", alive)
+			}
+		})
+	}
+}
+
+func TestBridgeLeavesNoTaskThoughSlurmKillsTheGuardsFirst(t *testing.T) {
+	s := newBridgedSite(t, true, "KillWait=2")
+	spec := s.workflow("trap '' TERM\n"+strings.Replace(stubbornModel, "srun", "env --default-signal srun", 1)+"sleep 600", "sleep 600")
+	spec.Grace = new(100.0)
+	s.submit(spec)
+	models := pids{s.read("model-ash1"), s.read("model-ash2")}
+	s.slurm(ash, "scancel", s.read("job"))
+	s.deathOf(models)
+}
+
+func TestBridgeRunsAgainAPieceThatFailsForADeadSlurmd(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow("[ $TUTTI_ATTEMPT = 1 ] || exit 0; echo > up; until [ -e enough ]; do sleep 0.1; done; srun true", "true")).Id
+	s.read("up")
+	s.signal("ash2", syscall.SIGKILL)
+	s.touch("enough")
+	if job, held := s.awaitFate(id); held || job.Ended != 0 {
+		t.Fatalf("it is %v", job)
+	}
+	check(t, s.slurms[ash].Revive("ash2"))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeStartsNoScriptBesideAStageInOnANodeThatIsCutOff(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	spec := s.workflow("ps -o stat= -p $(cat stage-ash2) | grep -vc Z > alive; true", "true")
+	spec.Pieces[0].Script.Prepare, spec.Pieces[0].PrepareLimit = "[ -e staged ] || { echo $$ > stage-$SLURMD_NODENAME; exec sleep 600; }", 90
+	s.submit(spec)
+	s.read("stage-ash1")
+	s.read("stage-ash2")
+	s.touch("staged")
+	n.cut("ash2")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")
+	if s.read("alive") != "0" {
+		t.Error("the first stage-in was alive")
+	}
+}

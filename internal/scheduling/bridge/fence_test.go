@@ -1,0 +1,152 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/wire"
+)
+
+// guard has a node's guard call, and returns the answer.
+func (f *flown) guard(node string, swept bool) *wire.PilotOrders {
+	return coretest.Call(f.Bridge, "", &wire.PilotCall{Token: f.call.Token, Guard: node, Swept: swept}).Response.(*wire.PilotOrders)
+}
+
+// giveUpSecondNode has Slurm end the job without n1.
+func (f *flown) giveUpSecondNode() {
+	j := f.slurm.job(f.pilot)
+	f.slurm.state.Nodes[1].Down = true
+	j.State, j.Verdict, j.End = Over, nodeFailure, f.env.Time
+}
+
+// endUnswept ends the script, with no word from the guard of n1, which empties that within a minute.
+func (f *flown) endUnswept(outcome wire.Outcome) {
+	f.call.Share.Lease = int64(time.Hour)
+	f.book.find(1000, 1).lease = int64(time.Hour)
+	f.pass(1)
+	f.endScript(outcome, 0)
+	f.call.Swept, f.call.Findings = false, &wire.Findings{Silent: "n1", Lingers: int64(time.Minute)}
+	f.pass(1)
+}
+
+func (f *flown) wantFence(unheard, when string) {
+	f.Helper()
+	if piece := f.piece(); piece.Ended == 0 || piece.Unheard != unheard || (piece.Fence != 0) != (unheard != "") {
+		f.Fatalf("%s the piece is %v, want a fence for %q", when, piece, unheard)
+	}
+}
+
+// emptyings are the ways in which n1 comes to be known as empty.
+var emptyings = map[string]func(*flown){
+	"its guard's word": func(f *flown) { f.guard("n1", true); f.pass(2) },
+	"its return":       func(f *flown) { f.slurm.state.Nodes[1].Down = false; f.pass(10) },
+	"an admin's word":  func(f *flown) { coretest.Call(f.Bridge, "", &tuttiv1.DrainRequest{Nodes: "n1", Dead: true}); f.pass(1) },
+	"the fence":        func(f *flown) { f.pass(40) },
+}
+
+func TestEveryOutcomeWaitsUntilEachNodeIsKnownToBeEmpty(t *testing.T) {
+	for outcome := completed; outcome <= wire.Outcome_OUTCOME_REQUEUED; outcome++ {
+		for story, empty := range emptyings {
+			f := started(t)
+			f.endUnswept(outcome)
+			f.giveUpSecondNode()
+			f.pass(15)
+			f.changeLeader()
+			f.pass(15)
+			f.wantFence("n1", "after "+outcome.String())
+			empty(f)
+			f.wantFence("", "after "+story)
+		}
+	}
+}
+
+func TestAGuardWithTasksOutweighsSlurmsWordThatItsNodeIsInService(t *testing.T) {
+	f := started(t)
+	if orders := f.guard("n1", true); orders.Kill != 0 || orders.Dismissed {
+		t.Errorf("while its script may begin another step, a guard is told %v", orders)
+	}
+	f.endUnswept(nodeFailure)
+	f.giveUpSecondNode()
+	f.slurm.state.Nodes[1].Down = false
+	for range 20 {
+		if f.pass(1); f.guard("n1", false).Kill == 0 {
+			t.Fatal("the guard is not told that the piece is over")
+		}
+	}
+	f.wantFence("n1", "with tasks on n1")
+	f.pass(10)
+	f.wantFence("", "with its guard gone")
+}
+
+func TestACancelledPieceWhosePilotIsSilentHasAFenceThatNoGuardLifts(t *testing.T) {
+	f := started(t)
+	f.silent, f.slurm.state.Nodes[0].Down = true, true
+	f.say(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_CANCELLED}}})
+	f.pass(20)
+	f.guard("n0", true)
+	f.pass(2)
+	f.wantFence("n0", "with its script unheard")
+}
+
+// stagingIn returns a rig whose pilot has been told to run a prepare command.
+func stagingIn(t *testing.T) *flown {
+	f, part := &flown{rig: newRig(t)}, partOf(1000, 2)
+	part.Pieces[0].PrepareLimit = 290
+	f.commit(part, 375)
+	f.book.standing[1000].row.Tasks[0].PrepareLimit = int64(290 * time.Second)
+	f.reachGate()
+	if f.pass(3); !f.wasToldToStage() {
+		t.Fatal("the pilot was not told to stage in")
+	}
+	f.call.Staging = &wire.Staging{}
+	f.pass(1)
+	return f
+}
+
+func (f *flown) wasToldToStage() bool { return f.lastOrders().GetStage() != nil }
+
+func TestAnAttemptLingersUntilItsAbandonedStageInHasStopped(t *testing.T) {
+	for story, empty := range emptyings {
+		f := stagingIn(t)
+		f.slurm.state.Nodes[1].Down = true
+		f.release()
+		f.pass(5)
+		f.changeLeader()
+		if f.pass(15); f.report().Phase != wire.Phase_PHASE_ENDED || !f.report().Lingers {
+			t.Fatalf("the report is %v", f.report())
+		}
+		if empty(f); f.report().Lingers {
+			t.Errorf("it lingers after %s", story)
+		}
+	}
+}
+
+func TestAPilotOnOtherNodesStagesInOnlyOnceTheLastOneHasStopped(t *testing.T) {
+	f := stagingIn(t)
+	old := f.call.Token
+	f.giveUpSecondNode()
+	f.pass(8)
+	f.reachGate()
+	f.slurm.job(f.pilot).Nodes, f.dismissed, f.answer = []int32{2, 3}, false, nil
+	if f.pass(10); f.call.Token == old || f.wasToldToStage() {
+		t.Fatal("a second stage-in may run beside the first")
+	}
+	coretest.Call(f.Bridge, "", &wire.PilotCall{Token: old, Guard: "n1", Swept: true})
+	if f.pass(2); !f.wasToldToStage() {
+		t.Error("the second stage-in does not begin")
+	}
+}
+
+func TestPartnersAreStoppedWhileSlurmClearsUpAfterAPilotThatWasKilled(t *testing.T) {
+	for code, stopped := range map[int32]bool{137: true, 0: false} {
+		f := started(t)
+		j := f.slurm.job(f.pilot)
+		f.silent, j.State, j.ExitCode = true, Completing, code
+		if f.pass(int(core.SilenceShown.Seconds())); (f.piece().Outcome != 0) != stopped {
+			t.Errorf("after an exit with %d the piece is %v", code, f.piece())
+		}
+	}
+}
