@@ -61,11 +61,14 @@ func KillTime(order *wire.StartShare, state *wire.ShareState, fence Fence, stopp
 	return min(end, max(stopped, leased).Add(core.KillGrace))
 }
 
-// TerminateBy returns the latest time for the SIGTERM of a share that was stopped at one time, with the outcome in its
-// state, and is killed at another. One that other pieces need leaves them most of that grace in which to save to it.
-func TerminateBy(order *wire.StartShare, state *wire.ShareState, stopped, killed core.Time) core.Time {
-	depth := order.Task.GetStopOrder()
-	if depth <= 0 || !jobspec.Foreseen(state.Outcome) || !state.Ran || order.Task.Waits && !state.Begun {
+// Deferring reports whether a share has been stopped, and its SIGTERM is still put off for other pieces.
+func Deferring(state *wire.ShareState) bool { return core.Time(state.GetTerminatedAt()) == core.Never }
+
+// TerminateBy returns the latest time for the SIGTERM of a share that has been stopped, and is to be killed
+// at a time. One that other pieces need leaves them most of that grace in which to save to it.
+func TerminateBy(order *wire.StartShare, state *wire.ShareState, killed core.Time) core.Time {
+	depth, stopped := order.Task.GetStopOrder(), core.Time(state.Stopped)
+	if depth <= 0 || killed <= stopped || !jobspec.Foreseen(state.Outcome) || !state.Ran || order.Task.Waits && !state.Begun {
 		return stopped
 	}
 	return killed.Add(-min(core.KillGrace, killed.Sub(stopped)/4) / time.Duration(depth))

@@ -26,6 +26,7 @@ func InSlurmJob(order *wire.StartShare) bool { return order.Setting.GetBatchEnv(
 // Told stops the script of a watchdog that has itself been told to stop.
 func (w *Watchdog) Told() {
 	if InSlurmJob(w.order) {
+		w.Unneeded()
 		w.stop(EndedBySlurm, w.now(), shutDown)
 		w.regainGrace()
 	} else {
@@ -61,7 +62,7 @@ func (w *Watchdog) blameAfterSlurmsTurn() {
 
 // terminate leaves Slurm its turn to signal what a completed script has left.
 func (w *Watchdog) terminate() {
-	how := Termination{Launcher: w.spawned && (w.standsBy() || !w.state.Ran), Stopped: core.Time(w.state.Stopped)}
+	how := Termination{Launcher: w.spawned && (w.standsBy() || !w.state.Ran), Stopped: core.Time(max(w.state.Stopped, w.state.TerminatedAt))}
 	if InSlurmJob(w.order) && w.completedByItself() {
 		how.After, how.Stopped = w.endOfSlurmsTurn(), how.Stopped.Add(SlurmsTurn)
 		w.killAt = max(w.killAt, agent.KillTime(w.order, w.state, w.fence.Fence, how.After))

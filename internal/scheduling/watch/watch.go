@@ -30,6 +30,8 @@ type Watchdog struct {
 
 	// spawned is set once there is a launcher, and cued once a script that waits may begin.
 	spawned, cued bool
+	// unneeded is set once its SIGTERM waits for no other piece.
+	unneeded bool
 	// warning is nil once it has been sent.
 	warning   *tuttiv1.Warning
 	readiness readiness
@@ -83,6 +85,8 @@ func (w *Watchdog) Advance() core.Time {
 	switch now := w.now(); {
 	case w.Ended():
 		return core.Never
+	case w.Deferring():
+		return w.awaitOthers()
 	case w.emptied != 0 && w.calling:
 		return w.announce()
 	case w.emptied != 0:
@@ -165,13 +169,11 @@ func (w *Watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	}
 	w.verdict, w.state.Outcome, w.state.Stopped, w.state.Detail = verdict, verdict, int64(w.now()), detail
 	w.killAt = agent.KillTime(w.order, w.state, w.fence.Fence, at)
-	outOfMemory, lastWords := w.kernel.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
-	if w.state.OutOfMemory = w.state.Ran && outOfMemory; !w.state.Ready {
-		w.state.LastWords = lastWords
-	}
 	w.state.HadTasks = (verdict == wire.Outcome_OUTCOME_TIMEOUT || verdict == wire.Outcome_OUTCOME_NODE_FAILURE) && w.standsBy() && w.kernel.Count() > 1
-	if w.now() < w.fence.At {
-		w.terminate()
+	if w.now() < w.terminateBy() {
+		w.state.TerminatedAt = int64(core.Never)
+	} else {
+		w.signalStop()
 	}
 }
 
@@ -187,6 +189,7 @@ func (w *Watchdog) blame(verdict wire.Outcome, detail string) {
 func (w *Watchdog) hurry(detail string) {
 	w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, w.now(), detail)
 	w.killAt = min(w.killAt, w.now().Add(core.KillGrace))
+	w.Unneeded()
 }
 
 // Abandoned says that the share's record has gone. No agent knows of the script, and its node would be given to another.
@@ -241,6 +244,7 @@ func (w *Watchdog) Exited(code int32) {
 	if !w.state.Ran {
 		return
 	}
+	defer w.Unneeded() // What it has left behind serves nobody.
 	if w.standsBy() {
 		w.CommandsKilled()
 		return

@@ -21,6 +21,8 @@ import (
 const (
 	// cuesFile is written by the agent, with the latest cues.
 	cuesFile = "cues"
+	// unneededFile is too, once a stop need not wait for other pieces. A request has no room for that.
+	unneededFile = "unneeded"
 	// handedCue is the descriptor of a launcher's end of that pipe.
 	handedCue = handedWitness + 1
 )
@@ -52,21 +54,30 @@ type wait struct {
 
 // openWait returns the launcher's end of the pipe, or nil if the script does not wait.
 func (w *watchdog) openWait() (end *os.File, err error) {
-	if !w.order.Task.Waits {
-		return nil, nil //nolint:nilnil // A nil file is passed on as a closed descriptor.
+	if w.order.Task.Waits {
+		end, w.wait.pipe, err = os.Pipe()
 	}
-	end, w.wait.pipe, err = os.Pipe()
-	go func() { // A slow disk must not delay a kill.
-		for !findCues(w.folder, w.memory).Begin {
-			<-w.wait.asked
+	go w.followCues()
+	return end, err // A nil file is passed on as a closed descriptor.
+}
+
+// followCues looks for those that the script awaits, to begin and to stop. It has a goroutine of its own, since a slow disk must not delay a kill.
+func (w *watchdog) followCues() {
+	isKill := func(order *wire.ToAgent) bool { return order.GetKill() != nil }
+	for waits, needed := w.order.Task.Waits, w.order.Task.StopOrder > 0; waits || needed; <-w.wait.asked {
+		if waits && findCues(w.folder, w.memory).Begin {
+			meeting := presentMeeting(w.order, w.folder, w.memory)
+			waits = false
+			w.events <- func() {
+				w.wait.cue = meeting
+				w.rules.Cue()
+			}
 		}
-		meeting := presentMeeting(w.order, w.folder, w.memory)
-		w.events <- func() {
-			w.wait.cue = meeting
-			w.rules.Cue()
+		if needed && (w.folder.has(unneededFile) || slices.ContainsFunc(w.memory.orders(), isKill)) {
+			needed = false
+			w.events <- w.rules.Unneeded
 		}
-	}()
-	return end, err
+	}
 }
 
 // Begin implements watch.Processes.

@@ -245,6 +245,9 @@ func (s *Scripts) Renew(renewal *wire.Renewal) {
 func (s *Scripts) Kill(order *wire.KillShare) {
 	w := s.handles[order.Share]
 	w.ask(watch.Request{Kill: order.Outcome, AtOnce: order.AtOnce})
+	if !order.Deferred && w.spec.Order.Task.GetStopOrder() > 0 {
+		w.leave(unneededFile, order, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
+	}
 	if order.Outcome != wire.Outcome_OUTCOME_COMPLETED {
 		w.givenUp.Store(true)
 	}

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/tunnel"
 )
@@ -115,6 +116,8 @@ func (s *Scripts) tellTunnels(news []*wire.ShareState) []*wire.ShareState {
 		completed := state.Phase == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED
 		if porter, is := end.(*tunnelPorter); is && completed && porter.order.Task.Feeds { // A pilot has its bridge wait instead.
 			news[i] = s.awaitDelivery(porter, state)
+		} else if state.Phase == wire.ShareState_PHASE_ENDED && jobspec.Foreseen(state.Outcome) && s.handles[state.Share].spec.Order.Task.Feeds {
+			news[i] = s.awaitCheckpoint(end, state)
 		}
 	}
 	return news
@@ -138,6 +141,32 @@ func (s *Scripts) awaitDelivery(porter *tunnelPorter, end *wire.ShareState) *wir
 				return
 			case <-time.After(longestNap):
 			}
+		}
+	}()
+	return exited
+}
+
+// awaitCheckpoint does the same for a script that was stopped, and may have saved its work to that service. It has only its grace.
+func (s *Scripts) awaitCheckpoint(tunnels tunnelEnd, end *wire.ShareState) *wire.ShareState {
+	w, exited := s.handles[end.Share], proto.CloneOf(end)
+	exited.Phase, exited.Ended = wire.ShareState_PHASE_RUNNING, 0
+	killAt, crossed := agent.KillTime(w.spec.Order, end, agent.Fence{}, core.Time(end.Stopped)), make(chan struct{})
+	delete(s.tunnels, end.Share)
+	s.draining.Go(func() {
+		defer close(crossed)
+		tunnels.Close()
+		if porter, is := tunnels.(*tunnelPorter); is {
+			select {
+			case <-porter.done:
+			case <-porter.left:
+			}
+		}
+	})
+	go func() {
+		defer s.postEnd(w, end)
+		select {
+		case <-crossed:
+		case <-time.After(killAt.Sub(Now())):
 		}
 	}()
 	return exited
