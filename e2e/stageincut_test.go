@@ -14,7 +14,7 @@ func TestAStageInThatFailsWhileItsNodeIsOutOfTouchIsTriedAgain(t *testing.T) {
 		id := s.submit(withStageIn(s.spec(1, time.Minute, append([]string{"true"}, others...)...), first)).Id
 		node := s.read("node")
 		resume := must(s.Pause(s.agentOf(node)))(t)
-		s.eventually("the silence", func() bool { return s.typed("sinfo -h -o %T -n "+node)[:4] == "down" })
+		s.eventually("the silence", func() bool { return s.typed("sinfo -h -o %T -n " + node)[:4] == "down" })
 		s.touch("cut")
 		s.read("failing")
 		check(t, resume())

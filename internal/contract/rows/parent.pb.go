@@ -832,8 +832,10 @@ type ParentDying struct {
 	// GoneBy is when its limit and its grace are surely over. It is zero unless it may be at a partner's.
 	GoneBy int64 `protobuf:"varint,746,opt,name=gone_by,json=goneBy,proto3" json:"gone_by,omitempty"`
 	// StopsAfter is its jobspec.StopOrder, and ended_pieces has a bit for each piece that is known to have ended.
-	StopsAfter    []uint64 `protobuf:"fixed64,8300,rep,packed,name=stops_after,json=stopsAfter,proto3" json:"stops_after,omitempty"`
-	EndedPieces   uint64   `protobuf:"fixed64,8301,opt,name=ended_pieces,json=endedPieces,proto3" json:"ended_pieces,omitempty"`
+	StopsAfter  []uint64 `protobuf:"fixed64,8300,rep,packed,name=stops_after,json=stopsAfter,proto3" json:"stops_after,omitempty"`
+	EndedPieces uint64   `protobuf:"fixed64,8301,opt,name=ended_pieces,json=endedPieces,proto3" json:"ended_pieces,omitempty"`
+	// Rendezvous is its attempt's, with which a piece may still open a tunnel in its grace.
+	Rendezvous    string `protobuf:"bytes,8302,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +966,13 @@ func (x *ParentDying) GetEndedPieces() uint64 {
 		return x.EndedPieces
 	}
 	return 0
+}
+
+func (x *ParentDying) GetRendezvous() string {
+	if x != nil {
+		return x.Rendezvous
+	}
+	return ""
 }
 
 // ParentLoss is a requeued attempt. It is kept while word from nodes that were given up on may
@@ -1563,7 +1572,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\xa7\x03\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xc8\x03\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1579,7 +1588,10 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\agone_by\x18\xea\x05 \x01(\x03R\x06goneBy\x12 \n" +
 	"\vstops_after\x18\xec@ \x03(\x06R\n" +
 	"stopsAfter\x12\"\n" +
-	"\fended_pieces\x18\xed@ \x01(\x06R\vendedPiecesB\a\n" +
+	"\fended_pieces\x18\xed@ \x01(\x06R\vendedPieces\x12\x1f\n" +
+	"\n" +
+	"rendezvous\x18\xee@ \x01(\tR\n" +
+	"rendezvousB\a\n" +
 	"\x05_name\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +

@@ -34,6 +34,7 @@ func (r *runner) stopInOrder(w *workflow) {
 func (r *runner) keepStopOrder(w *workflow, d *rows.ParentDying) {
 	if w.begun() && d.Attempt == w.row.Attempt {
 		d.StopsAfter, d.EndedPieces = jobspec.StopOrderOf(w.spec.Pieces), endedAmong(w.runs())
+		d.Rendezvous = w.row.Rendezvous
 		r.cueDying(d, d.Groups...)
 	}
 }

@@ -30,34 +30,48 @@ func (g *registry) passVisit(call *core.Call, visit *wire.Visit) error {
 
 // admitPassage lets a call wait at this leader's board. If it is a piece's, the piece that it wants is asked to come.
 // A new call for one that has ended, while the rest may go on, is answered with its run instead, since its machine may be gone.
-func (g *registry) admitPassage(call *core.Call, passage *wire.Passage) error {
+func (p *Parent) admitPassage(call *core.Call, passage *wire.Passage) error {
 	hail := passage.Hail
 	if hail == nil {
-		g.env.Reply(call, &tuttiv1.VisitResponse{}, nil)
+		p.env.Reply(call, &tuttiv1.VisitResponse{}, nil)
 		return nil
 	}
+	cluster, owner, run, gone := p.hailed(hail)
+	switch {
+	case run == nil:
+		return connect.NewError(connect.CodeNotFound, "no such piece is running")
+	case gone && !hail.Again:
+		p.env.Reply(call, run, nil)
+		return nil
+	}
+	visit := &wire.Visit{Job: hail.Job, Piece: hail.To, Cluster: cluster, Owner: owner, Token: passage.Token, Abroad: true, Hail: hail}
+	if err := jobspec.Direct(visit, p.site.Cluster(cluster), run, false); err != nil {
+		return err
+	}
+	return p.passVisit(call, visit)
+}
+
+// hailed returns the piece that a call wants, if the call has its attempt's word. A workflow that is cancelled
+// counts until it has gone, since its pieces may be saving their work to each other.
+func (p *Parent) hailed(hail *wire.Hail) (cluster, owner string, run *tuttiv1.PieceRun, gone bool) {
 	// Digests are compared, so that the time it takes says nothing of the word.
-	if w := g.live[hail.Job]; w != nil && hail.Word != "" && sha256.Sum256([]byte(hail.Word)) == sha256.Sum256([]byte(w.row.Rendezvous)) {
+	has := func(word string) bool {
+		return word != "" && sha256.Sum256([]byte(hail.Word)) == sha256.Sum256([]byte(word))
+	}
+	if w := p.live[hail.Job]; w != nil && has(w.row.Rendezvous) {
 		for _, pt := range w.parts {
-			if !slices.Contains(pt.pieces, int(hail.To)) {
-				continue
+			if slices.Contains(pt.pieces, int(hail.To)) {
+				status := w.runs()[hail.To]
+				gone = hasEnded(status) && (status.Outcome == wire.Outcome_OUTCOME_COMPLETED || status.Dismissed != 0)
+				return pt.link.cluster.Name, w.asked.User, jobspec.PieceRun(0, status), gone
 			}
-			status := w.runs()[hail.To]
-			run := jobspec.PieceRun(0, status)
-			if !hail.Again && hasEnded(status) && (status.Outcome == wire.Outcome_OUTCOME_COMPLETED || status.Dismissed != 0) {
-				g.env.Reply(call, run, nil)
-				return nil
-			}
-			visit := &wire.Visit{
-				Job: w.id, Piece: hail.To, Cluster: pt.link.cluster.Name, Owner: w.asked.User, Token: passage.Token, Abroad: true, Hail: hail,
-			}
-			if err := jobspec.Direct(visit, g.site.Cluster(visit.Cluster), run, false); err != nil {
-				return err
-			}
-			return g.passVisit(call, visit)
+		}
+	} else if d := p.running.dying[hail.Job]; has(d.GetRendezvous()) {
+		if job := p.stored(hail.Job); hail.To >= 0 && int(hail.To) < len(job.GetRuns()) {
+			return job.Spec.Pieces[hail.To].Cluster, d.User, job.Runs[hail.To], false
 		}
 	}
-	return connect.NewError(connect.CodeNotFound, "no such piece is running")
+	return "", "", nil, false
 }
 
 // sites returns those of the attempt's meeting.
