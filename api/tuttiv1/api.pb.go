@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ServiceExit is what becomes of a workflow whose service exits with an error.
+type ServiceExit int32
+
+const (
+	// It fails, but is held if the other pieces completed in the same moment.
+	ServiceExit_SERVICE_EXIT_UNSPECIFIED ServiceExit = 0
+	// It fails.
+	ServiceExit_SERVICE_EXIT_FAIL ServiceExit = 1
+	// It runs on as after an exit with 0, if the service had been ready.
+	ServiceExit_SERVICE_EXIT_IGNORE ServiceExit = 2
+)
+
+// Enum value maps for ServiceExit.
+var (
+	ServiceExit_name = map[int32]string{
+		0: "SERVICE_EXIT_UNSPECIFIED",
+		1: "SERVICE_EXIT_FAIL",
+		2: "SERVICE_EXIT_IGNORE",
+	}
+	ServiceExit_value = map[string]int32{
+		"SERVICE_EXIT_UNSPECIFIED": 0,
+		"SERVICE_EXIT_FAIL":        1,
+		"SERVICE_EXIT_IGNORE":      2,
+	}
+)
+
+func (x ServiceExit) Enum() *ServiceExit {
+	p := new(ServiceExit)
+	*p = x
+	return p
+}
+
+func (x ServiceExit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ServiceExit) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[0].Descriptor()
+}
+
+func (ServiceExit) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[0]
+}
+
+func (x ServiceExit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ServiceExit.Descriptor instead.
+func (ServiceExit) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
 // NodeLoss is what becomes of a running piece that loses a node.
 type NodeLoss int32
 
@@ -65,11 +118,11 @@ func (x NodeLoss) String() string {
 }
 
 func (NodeLoss) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[0].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[1].Descriptor()
 }
 
 func (NodeLoss) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[0]
+	return &file_tutti_v1_api_proto_enumTypes[1]
 }
 
 func (x NodeLoss) Number() protoreflect.EnumNumber {
@@ -78,7 +131,7 @@ func (x NodeLoss) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeLoss.Descriptor instead.
 func (NodeLoss) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
 // State is where a job is in its life.
@@ -142,11 +195,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[1].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[2].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[1]
+	return &file_tutti_v1_api_proto_enumTypes[2]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -155,7 +208,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 // Cause is why a job has not started, for programs.
@@ -228,11 +281,11 @@ func (x Cause) String() string {
 }
 
 func (Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[2].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (Cause) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[2]
+	return &file_tutti_v1_api_proto_enumTypes[3]
 }
 
 func (x Cause) Number() protoreflect.EnumNumber {
@@ -241,7 +294,7 @@ func (x Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 // Kind says which ends meet the dependency.
@@ -293,11 +346,11 @@ func (x Dependency_Kind) String() string {
 }
 
 func (Dependency_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[3].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (Dependency_Kind) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[3]
+	return &file_tutti_v1_api_proto_enumTypes[4]
 }
 
 func (x Dependency_Kind) Number() protoreflect.EnumNumber {
@@ -345,11 +398,11 @@ func (x Signal_Target) String() string {
 }
 
 func (Signal_Target) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[4].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[5].Descriptor()
 }
 
 func (Signal_Target) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[4]
+	return &file_tutti_v1_api_proto_enumTypes[5]
 }
 
 func (x Signal_Target) Number() protoreflect.EnumNumber {
@@ -399,11 +452,11 @@ func (x ChangeRequest_Step) String() string {
 }
 
 func (ChangeRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[5].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[6].Descriptor()
 }
 
 func (ChangeRequest_Step) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[5]
+	return &file_tutti_v1_api_proto_enumTypes[6]
 }
 
 func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
@@ -453,11 +506,11 @@ func (x UsageRequest_By) String() string {
 }
 
 func (UsageRequest_By) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[6].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[7].Descriptor()
 }
 
 func (UsageRequest_By) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[6]
+	return &file_tutti_v1_api_proto_enumTypes[7]
 }
 
 func (x UsageRequest_By) Number() protoreflect.EnumNumber {
@@ -506,11 +559,11 @@ func (x Partner_State) String() string {
 }
 
 func (Partner_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[7].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[8].Descriptor()
 }
 
 func (Partner_State) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[7]
+	return &file_tutti_v1_api_proto_enumTypes[8]
 }
 
 func (x Partner_State) Number() protoreflect.EnumNumber {
@@ -571,6 +624,9 @@ type JobSpec struct {
 	KeepWaiting bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	// Grace is the time from SIGTERM to SIGKILL at its limit, a cancel or a requeue. If it is unset, that is 5 s.
 	Grace *float64 `protobuf:"fixed64,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
+	// RetryOn lists exit codes after which the job is requeued, and does not fail. Retries is how often, by default 3 times.
+	RetryOn []int32 `protobuf:"varint,8300,rep,packed,name=retry_on,json=retryOn,proto3" json:"retry_on,omitempty"`
+	Retries int32   `protobuf:"varint,8301,opt,name=retries,proto3" json:"retries,omitempty"`
 	// Urgent starts the job as soon as stopping preemptible ones allows, for an account that has the right. It goes to the parent.
 	Urgent bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Preemptible lets the job be stopped, with its grace, for an urgent one. It is then requeued.
@@ -765,6 +821,20 @@ func (x *JobSpec) GetKeepWaiting() bool {
 func (x *JobSpec) GetGrace() float64 {
 	if x != nil && x.Grace != nil {
 		return *x.Grace
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRetryOn() []int32 {
+	if x != nil {
+		return x.RetryOn
+	}
+	return nil
+}
+
+func (x *JobSpec) GetRetries() int32 {
+	if x != nil {
+		return x.Retries
 	}
 	return 0
 }
@@ -1063,6 +1133,8 @@ type Piece struct {
 	Name string `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`
 	// Service has the piece stopped, as a success, once those that are no services have ended.
 	Service bool `protobuf:"varint,201,opt,name=service,proto3" json:"service,omitempty"`
+	// ServiceExit says what it means if a service exits with an error before the other pieces have completed.
+	ServiceExit ServiceExit `protobuf:"varint,8300,opt,name=service_exit,json=serviceExit,proto3,enum=tutti.v1.ServiceExit" json:"service_exit,omitempty"`
 	// Needs names the pieces that must be ready before this one's script begins. It has its nodes meanwhile.
 	Needs []string `protobuf:"bytes,202,rep,name=needs,proto3" json:"needs,omitempty"`
 	// ReadyLimit is how long after its script has begun the piece must be ready, by default ten minutes.
@@ -1236,6 +1308,13 @@ func (x *Piece) GetService() bool {
 		return x.Service
 	}
 	return false
+}
+
+func (x *Piece) GetServiceExit() ServiceExit {
+	if x != nil {
+		return x.ServiceExit
+	}
+	return ServiceExit_SERVICE_EXIT_UNSPECIFIED
 }
 
 func (x *Piece) GetNeeds() []string {
@@ -7230,7 +7309,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xad\x06\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xe4\x06\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7257,7 +7336,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\brefusals\x18e \x01(\rR\brefusals\x12\x1b\n" +
 	"\tfresh_key\x18n \x01(\bR\bfreshKey\x12\"\n" +
 	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaiting\x12\x1a\n" +
-	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01\x12\x17\n" +
+	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01\x12\x1a\n" +
+	"\bretry_on\x18\xec@ \x03(\x05R\aretryOn\x12\x19\n" +
+	"\aretries\x18\xed@ \x01(\x05R\aretries\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
@@ -7286,7 +7367,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fKIND_AFTER_CORR\x10\x04\x12\x12\n" +
 	"\x0eKIND_SINGLETON\x10\x05\":\n" +
 	"\fDependencies\x12*\n" +
-	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xc1\x06\n" +
+	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xfc\x06\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -7305,7 +7386,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18R \x01(\x01R\x05limit\x12 \n" +
 	"\valternative\x18S \x01(\x05R\valternative\x12\x13\n" +
 	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\aservice\x18\xc9\x01 \x01(\bR\aservice\x12\x15\n" +
+	"\aservice\x18\xc9\x01 \x01(\bR\aservice\x129\n" +
+	"\fservice_exit\x18\xec@ \x01(\x0e2\x15.tutti.v1.ServiceExitR\vserviceExit\x12\x15\n" +
 	"\x05needs\x18\xca\x01 \x03(\tR\x05needs\x12 \n" +
 	"\vready_limit\x18\xcb\x01 \x01(\x01R\n" +
 	"readyLimit\x12 \n" +
@@ -7829,7 +7911,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner*k\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner*[\n" +
+	"\vServiceExit\x12\x1c\n" +
+	"\x18SERVICE_EXIT_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11SERVICE_EXIT_FAIL\x10\x01\x12\x17\n" +
+	"\x13SERVICE_EXIT_IGNORE\x10\x02*k\n" +
 	"\bNodeLoss\x12\x19\n" +
 	"\x15NODE_LOSS_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_LOSS_REQUEUE\x10\x01\x12\x15\n" +
@@ -7895,230 +7981,232 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
 var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_tutti_v1_api_proto_goTypes = []any{
-	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
-	(State)(0),                         // 1: tutti.v1.State
-	(Cause)(0),                         // 2: tutti.v1.Cause
-	(Dependency_Kind)(0),               // 3: tutti.v1.Dependency.Kind
-	(Signal_Target)(0),                 // 4: tutti.v1.Signal.Target
-	(ChangeRequest_Step)(0),            // 5: tutti.v1.ChangeRequest.Step
-	(UsageRequest_By)(0),               // 6: tutti.v1.UsageRequest.By
-	(Partner_State)(0),                 // 7: tutti.v1.Partner.State
-	(*JobSpec)(nil),                    // 8: tutti.v1.JobSpec
-	(*StaleTry)(nil),                   // 9: tutti.v1.StaleTry
-	(*Array)(nil),                      // 10: tutti.v1.Array
-	(*Dependency)(nil),                 // 11: tutti.v1.Dependency
-	(*Dependencies)(nil),               // 12: tutti.v1.Dependencies
-	(*Piece)(nil),                      // 13: tutti.v1.Piece
-	(*Script)(nil),                     // 14: tutti.v1.Script
-	(*Signal)(nil),                     // 15: tutti.v1.Signal
-	(*Warning)(nil),                    // 16: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 17: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 18: tutti.v1.Silence
-	(*Summary)(nil),                    // 19: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 20: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 21: tutti.v1.Correction
-	(*Forecast)(nil),                   // 22: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 23: tutti.v1.PieceUse
-	(*Job)(nil),                        // 24: tutti.v1.Job
-	(*PieceRun)(nil),                   // 25: tutti.v1.PieceRun
-	(*Event)(nil),                      // 26: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 27: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 28: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 29: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 30: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 31: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 32: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 33: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 34: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 35: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 36: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 37: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 38: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 39: tutti.v1.Details
-	(*Paths)(nil),                      // 40: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 41: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 42: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 43: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 44: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 45: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 46: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 47: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 48: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 49: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 50: tutti.v1.HistoryResponse
-	(*Expired)(nil),                    // 51: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 52: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 53: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 54: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 55: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 56: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 57: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 58: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 59: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 60: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 61: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 62: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 63: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 64: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 65: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 66: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 67: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 68: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 69: tutti.v1.Offer
-	(*Terms)(nil),                      // 70: tutti.v1.Terms
-	(*Partner)(nil),                    // 71: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 72: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 73: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 74: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 75: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 76: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 77: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 78: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 79: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 80: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 81: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 82: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 83: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 84: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 85: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 86: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 87: tutti.v1.Terms.Cluster
+	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
+	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
+	(State)(0),                         // 2: tutti.v1.State
+	(Cause)(0),                         // 3: tutti.v1.Cause
+	(Dependency_Kind)(0),               // 4: tutti.v1.Dependency.Kind
+	(Signal_Target)(0),                 // 5: tutti.v1.Signal.Target
+	(ChangeRequest_Step)(0),            // 6: tutti.v1.ChangeRequest.Step
+	(UsageRequest_By)(0),               // 7: tutti.v1.UsageRequest.By
+	(Partner_State)(0),                 // 8: tutti.v1.Partner.State
+	(*JobSpec)(nil),                    // 9: tutti.v1.JobSpec
+	(*StaleTry)(nil),                   // 10: tutti.v1.StaleTry
+	(*Array)(nil),                      // 11: tutti.v1.Array
+	(*Dependency)(nil),                 // 12: tutti.v1.Dependency
+	(*Dependencies)(nil),               // 13: tutti.v1.Dependencies
+	(*Piece)(nil),                      // 14: tutti.v1.Piece
+	(*Script)(nil),                     // 15: tutti.v1.Script
+	(*Signal)(nil),                     // 16: tutti.v1.Signal
+	(*Warning)(nil),                    // 17: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 18: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 19: tutti.v1.Silence
+	(*Summary)(nil),                    // 20: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 21: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 22: tutti.v1.Correction
+	(*Forecast)(nil),                   // 23: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 24: tutti.v1.PieceUse
+	(*Job)(nil),                        // 25: tutti.v1.Job
+	(*PieceRun)(nil),                   // 26: tutti.v1.PieceRun
+	(*Event)(nil),                      // 27: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 28: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 29: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 30: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 31: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 32: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 33: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 34: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 35: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 36: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 37: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 38: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 39: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 40: tutti.v1.Details
+	(*Paths)(nil),                      // 41: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 42: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 43: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 44: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 45: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 46: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 47: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 48: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 49: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 50: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 51: tutti.v1.HistoryResponse
+	(*Expired)(nil),                    // 52: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 53: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 54: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 55: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 56: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 57: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 58: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 59: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 60: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 61: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 62: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 63: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 64: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 65: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 66: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 67: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 68: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 69: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 70: tutti.v1.Offer
+	(*Terms)(nil),                      // 71: tutti.v1.Terms
+	(*Partner)(nil),                    // 72: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 73: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 74: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 75: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 76: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 77: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 78: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 79: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 80: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 81: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 82: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 83: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 84: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 85: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 86: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 87: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 88: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	13,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	10,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	11,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
-	3,   // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	11,  // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
-	14,  // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	13,  // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	0,   // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	17,  // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	16,  // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	80,  // 10: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
-	4,   // 11: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	15,  // 12: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	1,   // 13: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	22,  // 14: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	2,   // 15: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	21,  // 16: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	18,  // 17: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	13,  // 18: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	23,  // 19: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	20,  // 20: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	19,  // 21: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	8,   // 22: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	25,  // 23: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	26,  // 24: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	13,  // 25: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	1,   // 26: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	8,   // 27: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	19,  // 28: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	8,   // 29: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	81,  // 30: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	8,   // 31: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	2,   // 32: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	22,  // 33: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	24,  // 34: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	19,  // 35: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	51,  // 36: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	39,  // 37: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	51,  // 38: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	13,  // 39: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	40,  // 40: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	10,  // 41: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	11,  // 42: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	11,  // 43: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	19,  // 44: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,   // 45: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	12,  // 46: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	12,  // 47: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	19,  // 48: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,   // 49: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	19,  // 50: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	82,  // 51: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	15,  // 52: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	19,  // 53: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	19,  // 54: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	1,   // 55: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	6,   // 56: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	54,  // 57: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	57,  // 58: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	60,  // 59: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	57,  // 60: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	83,  // 61: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	13,  // 62: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	60,  // 63: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	13,  // 64: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	84,  // 65: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	85,  // 66: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	63,  // 67: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	63,  // 68: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	68,  // 69: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	69,  // 70: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	71,  // 71: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	86,  // 72: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	87,  // 73: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	7,   // 74: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	68,  // 75: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	70,  // 76: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	69,  // 77: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	74,  // 78: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	13,  // 79: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	77,  // 80: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	19,  // 81: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	9,   // 82: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	51,  // 83: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	51,  // 84: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	13,  // 85: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27,  // 86: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29,  // 87: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31,  // 88: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33,  // 89: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35,  // 90: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37,  // 91: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41,  // 92: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	72,  // 93: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	75,  // 94: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43,  // 95: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45,  // 96: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47,  // 97: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	78,  // 98: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49,  // 99: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 100: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55,  // 101: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58,  // 102: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61,  // 103: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	66,  // 104: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	64,  // 105: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	28,  // 106: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30,  // 107: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32,  // 108: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34,  // 109: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36,  // 110: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38,  // 111: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42,  // 112: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	73,  // 113: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	76,  // 114: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44,  // 115: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46,  // 116: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48,  // 117: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	79,  // 118: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50,  // 119: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 120: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56,  // 121: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59,  // 122: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62,  // 123: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67,  // 124: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	65,  // 125: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	106, // [106:126] is the sub-list for method output_type
-	86,  // [86:106] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	11,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	12,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	4,   // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
+	12,  // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
+	15,  // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	14,  // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	0,   // 7: tutti.v1.Piece.service_exit:type_name -> tutti.v1.ServiceExit
+	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
+	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	81,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	23,  // 15: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	3,   // 16: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	22,  // 17: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	19,  // 18: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	14,  // 19: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	24,  // 20: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	21,  // 21: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	20,  // 22: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	9,   // 23: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	26,  // 24: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	27,  // 25: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	14,  // 26: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	2,   // 27: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	9,   // 28: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 29: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	9,   // 30: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	82,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 32: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 33: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	23,  // 34: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	25,  // 35: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 36: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	52,  // 37: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	40,  // 38: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	52,  // 39: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 40: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	41,  // 41: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 42: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 43: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 44: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 45: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 46: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 47: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 48: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 49: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 50: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 51: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	83,  // 52: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 53: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 54: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 55: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	2,   // 56: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 57: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	55,  // 58: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	58,  // 59: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	61,  // 60: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	58,  // 61: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	84,  // 62: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 63: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	61,  // 64: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 65: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	85,  // 66: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	86,  // 67: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	64,  // 68: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	64,  // 69: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	69,  // 70: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	70,  // 71: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	72,  // 72: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	87,  // 73: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	88,  // 74: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 75: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	69,  // 76: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	71,  // 77: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	70,  // 78: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	75,  // 79: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 80: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	78,  // 81: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 82: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 83: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	52,  // 84: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	52,  // 85: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 86: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	28,  // 87: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	30,  // 88: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	32,  // 89: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	34,  // 90: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	36,  // 91: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	38,  // 92: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	42,  // 93: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	73,  // 94: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	76,  // 95: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	44,  // 96: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	46,  // 97: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	48,  // 98: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	79,  // 99: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	50,  // 100: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	53,  // 101: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	56,  // 102: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	59,  // 103: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	62,  // 104: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	67,  // 105: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	65,  // 106: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	29,  // 107: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	31,  // 108: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	33,  // 109: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	35,  // 110: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	37,  // 111: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	39,  // 112: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	43,  // 113: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	74,  // 114: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	77,  // 115: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	45,  // 116: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	47,  // 117: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	49,  // 118: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	80,  // 119: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	51,  // 120: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	54,  // 121: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	57,  // 122: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	60,  // 123: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	63,  // 124: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	68,  // 125: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	66,  // 126: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	107, // [107:127] is the sub-list for method output_type
+	87,  // [87:107] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -8148,7 +8236,7 @@ func file_tutti_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      8,
+			NumEnums:      9,
 			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -248,6 +248,8 @@ type Task struct {
 	Service   bool       `protobuf:"varint,203,opt,name=service,proto3" json:"service,omitempty"`
 	// StopOrder is the length of the longest chain of pieces that are stopped before this one, which has a script.
 	StopOrder int32 `protobuf:"varint,8300,opt,name=stop_order,json=stopOrder,proto3" json:"stop_order,omitempty"`
+	// IgnoreExit has any exit of a service that has been ready count as one with 0.
+	IgnoreExit bool `protobuf:"varint,8301,opt,name=ignore_exit,json=ignoreExit,proto3" json:"ignore_exit,omitempty"`
 	// World lists the pieces whose steps form one MPI world, if this is one of them.
 	World []int32 `protobuf:"varint,204,rep,packed,name=world,proto3" json:"world,omitempty"`
 	// PrepareLimit is the piece's, if it has a stage-in.
@@ -499,6 +501,13 @@ func (x *Task) GetStopOrder() int32 {
 		return x.StopOrder
 	}
 	return 0
+}
+
+func (x *Task) GetIgnoreExit() bool {
+	if x != nil {
+		return x.IgnoreExit
+	}
+	return false
 }
 
 func (x *Task) GetWorld() []int32 {
@@ -1679,7 +1688,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xa5\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc7\n" +
 	"\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
@@ -1712,7 +1721,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\treadiness\x18\xca\x01 \x01(\v2\x15.tutti.wire.ReadinessR\treadiness\x12\x19\n" +
 	"\aservice\x18\xcb\x01 \x01(\bR\aservice\x12\x1e\n" +
 	"\n" +
-	"stop_order\x18\xec@ \x01(\x05R\tstopOrder\x12\x15\n" +
+	"stop_order\x18\xec@ \x01(\x05R\tstopOrder\x12 \n" +
+	"\vignore_exit\x18\xed@ \x01(\bR\n" +
+	"ignoreExit\x12\x15\n" +
 	"\x05world\x18\xcc\x01 \x03(\x05R\x05world\x12$\n" +
 	"\rprepare_limit\x18\xb4\x01 \x01(\x03R\fprepareLimit\x125\n" +
 	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +

@@ -45,7 +45,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays end:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
-		names waits readiness service stop_order world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays pieces_abroad:stays keep_waiting:stays home_job:stays home:stays comment:stays features:stays
+		names waits readiness service stop_order ignore_exit world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays pieces_abroad:stays keep_waiting:stays home_job:stays home:stays comment:stays features:stays
 		prepare_limit:stays on_node_loss restarts:stays exclude:barred booked:stays preemptible all_nodes far_nodes longest:span feeds`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
@@ -74,9 +74,9 @@ var fields = map[protoreflect.FullName]string{
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays submitted_by:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays reservation:barred book:barred`,
+		fresh_key:stays submitted_by:stays grace:stays retry_on:stays retries:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays reservation:barred book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
-		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
+		cluster:stays script:stays or:stays service:stays service_exit:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
 		prepare_limit account:barred partition:barred qos:barred exclude:barred`,
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
 		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare inputs`,
