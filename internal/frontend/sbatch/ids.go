@@ -32,7 +32,7 @@ func (r *reader) doubtIDs(name, script string) {
 			values = int64(math.Pow10(digits))
 		}
 		if fewer := new(big.Int).GCD(nil, nil, big.NewInt(values), big.NewInt(core.MaxGroups)).Int64(); values > 0 && fewer > 1 {
-			r.warn(fmt.Sprint(name, ":", number), "a cluster's job ids go up by %d, so this gives all its jobs only %s; "+
+			r.warn(fmt.Sprint(name, ":", number), "SLURM_JOB_ID goes up by %d on a cluster, so this gives all its jobs only %s; "+
 				"take a port from TUTTI_PORT, or first divide the id by %[1]d", core.MaxGroups, units.Count(int(values/fewer), "value"))
 		}
 	}
