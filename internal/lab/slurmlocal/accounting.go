@@ -33,7 +33,9 @@ StorageType=accounting_storage/mysql
 StorageHost=localhost
 StorageUser=root
 `, c.path("munge"), port, c.path("slurmdbd.pid")), 0o600),
-		c.spawn("mariadbd", nil, "mariadbd", append(database, "--user=root", "--skip-networking", "--socket="+socket)...))
+		// With MariaDB 11's client library, a slurmdbd that has to make its database then fails every query.
+		os.WriteFile(c.path("init.sql"), []byte("CREATE DATABASE IF NOT EXISTS slurm_acct_db;\n"), 0o600),
+		c.spawn("mariadbd", nil, "mariadbd", append(database, "--init-file="+c.path("init.sql"), "--user=root", "--skip-networking", "--socket="+socket)...))
 	if err == nil {
 		err = await(ctx, func() bool { _, err := os.Stat(socket); return err == nil })
 	}
