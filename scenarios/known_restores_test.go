@@ -50,11 +50,12 @@ func TestARestoredJobIsChargedUpToTheBackup(t *testing.T) {
 	}
 }
 
-func TestKnownARestoredJobIsChargedOnlyUpToAnotherAgentsLastWord(t *testing.T) {
+func TestARestoredJobIsChargedUpToTheBackupThoughAnotherAgentWasQuiet(t *testing.T) {
 	s := machines(t)
 	s.At(18.5, func() { s.silence(trace.Isolate, "a4", 3) })
-	short := chargeThroughARestore(s)
-	knownbug.Expect(t, "T34-3", errorIf(short > 2, "its charge is %.1f node-seconds short", short))
+	if short := chargeThroughARestore(s); math.Abs(short) > 2 {
+		t.Errorf("its charge is %.1f node-seconds short", short)
+	}
 }
 
 // findAgain has one restore lose a job that fails at 53 s, and a second bring it back. It has a dependent on another cluster.

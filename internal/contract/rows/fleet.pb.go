@@ -1139,7 +1139,8 @@ type FleetSilence struct {
 	Watched int64 `protobuf:"varint,41,opt,name=watched,proto3" json:"watched,omitempty"`
 	Deaf    int64 `protobuf:"varint,42,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// Steady is since when that leader's site time had not jumped.
-	Steady        int64 `protobuf:"varint,110,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady        int64               `protobuf:"varint,110,opt,name=steady,proto3" json:"steady,omitempty"`
+	Lags          []*FleetSilence_Lag `protobuf:"bytes,1450,rep,name=lags,proto3" json:"lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1222,13 @@ func (x *FleetSilence) GetSteady() int64 {
 		return x.Steady
 	}
 	return 0
+}
+
+func (x *FleetSilence) GetLags() []*FleetSilence_Lag {
+	if x != nil {
+		return x.Lags
+	}
+	return nil
 }
 
 // FleetDrain is the nodes that are drained for one reason.
@@ -1734,6 +1742,59 @@ func (x *FleetStaging) GetLayouts() int32 {
 	return 0
 }
 
+// Lags has the agents whose last words were well before since.
+type FleetSilence_Lag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	By            int64                  `protobuf:"varint,2,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetSilence_Lag) Reset() {
+	*x = FleetSilence_Lag{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetSilence_Lag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetSilence_Lag) ProtoMessage() {}
+
+func (x *FleetSilence_Lag) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetSilence_Lag.ProtoReflect.Descriptor instead.
+func (*FleetSilence_Lag) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *FleetSilence_Lag) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *FleetSilence_Lag) GetBy() int64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
@@ -1853,7 +1914,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"stagedOver\x12\x17\n" +
 	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\x12\x1f\n" +
 	"\bin_touch\x18\xea\b \x01(\x03H\x00R\ainTouch\x88\x01\x01B\v\n" +
-	"\t_in_touch\"\xb0\x01\n" +
+	"\t_in_touch\"\x90\x02\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1861,7 +1922,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\arenewed\x18( \x01(\x03R\arenewed\x12\x18\n" +
 	"\awatched\x18) \x01(\x03R\awatched\x12\x12\n" +
 	"\x04deaf\x18* \x01(\x03R\x04deaf\x12\x16\n" +
-	"\x06steady\x18n \x01(\x03R\x06steady\":\n" +
+	"\x06steady\x18n \x01(\x03R\x06steady\x121\n" +
+	"\x04lags\x18\xaa\v \x03(\v2\x1c.tutti.rows.FleetSilence.LagR\x04lags\x1a+\n" +
+	"\x03Lag\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\x03R\x02by\":\n" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
@@ -1925,61 +1990,63 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tutti_rows_fleet_proto_goTypes = []any{
-	(FleetLeave)(0),         // 0: tutti.rows.FleetLeave
-	(*FleetRun)(nil),        // 1: tutti.rows.FleetRun
-	(*FleetFarewell)(nil),   // 2: tutti.rows.FleetFarewell
-	(*FleetLosses)(nil),     // 3: tutti.rows.FleetLosses
-	(*FleetScript)(nil),     // 4: tutti.rows.FleetScript
-	(*FleetShare)(nil),      // 5: tutti.rows.FleetShare
-	(*FleetSilence)(nil),    // 6: tutti.rows.FleetSilence
-	(*FleetDrain)(nil),      // 7: tutti.rows.FleetDrain
-	(*WatchdogSpec)(nil),    // 8: tutti.rows.WatchdogSpec
-	(*WatchdogReport)(nil),  // 9: tutti.rows.WatchdogReport
-	(*FleetVacancy)(nil),    // 10: tutti.rows.FleetVacancy
-	(*FleetRecruit)(nil),    // 11: tutti.rows.FleetRecruit
-	(*FleetStaging)(nil),    // 12: tutti.rows.FleetStaging
-	(*wire.Task)(nil),       // 13: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 14: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 15: tutti.wire.RunStatus
-	(*wire.Signals)(nil),    // 16: tutti.wire.Signals
-	(*wire.End)(nil),        // 17: tutti.wire.End
-	(*wire.Place)(nil),      // 18: tutti.wire.Place
-	(*tuttiv1.Script)(nil),  // 19: tutti.v1.Script
-	(*wire.Window)(nil),     // 20: tutti.wire.Window
-	(*wire.Endpoint)(nil),   // 21: tutti.wire.Endpoint
-	(*wire.StartShare)(nil), // 22: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 23: tutti.wire.ShareState
+	(FleetLeave)(0),          // 0: tutti.rows.FleetLeave
+	(*FleetRun)(nil),         // 1: tutti.rows.FleetRun
+	(*FleetFarewell)(nil),    // 2: tutti.rows.FleetFarewell
+	(*FleetLosses)(nil),      // 3: tutti.rows.FleetLosses
+	(*FleetScript)(nil),      // 4: tutti.rows.FleetScript
+	(*FleetShare)(nil),       // 5: tutti.rows.FleetShare
+	(*FleetSilence)(nil),     // 6: tutti.rows.FleetSilence
+	(*FleetDrain)(nil),       // 7: tutti.rows.FleetDrain
+	(*WatchdogSpec)(nil),     // 8: tutti.rows.WatchdogSpec
+	(*WatchdogReport)(nil),   // 9: tutti.rows.WatchdogReport
+	(*FleetVacancy)(nil),     // 10: tutti.rows.FleetVacancy
+	(*FleetRecruit)(nil),     // 11: tutti.rows.FleetRecruit
+	(*FleetStaging)(nil),     // 12: tutti.rows.FleetStaging
+	(*FleetSilence_Lag)(nil), // 13: tutti.rows.FleetSilence.Lag
+	(*wire.Task)(nil),        // 14: tutti.wire.Task
+	(*wire.Meeting)(nil),     // 15: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),   // 16: tutti.wire.RunStatus
+	(*wire.Signals)(nil),     // 17: tutti.wire.Signals
+	(*wire.End)(nil),         // 18: tutti.wire.End
+	(*wire.Place)(nil),       // 19: tutti.wire.Place
+	(*tuttiv1.Script)(nil),   // 20: tutti.v1.Script
+	(*wire.Window)(nil),      // 21: tutti.wire.Window
+	(*wire.Endpoint)(nil),    // 22: tutti.wire.Endpoint
+	(*wire.StartShare)(nil),  // 23: tutti.wire.StartShare
+	(*wire.ShareState)(nil),  // 24: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	13, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	14, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	15, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	16, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
-	17, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
-	17, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
+	14, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	15, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	16, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	17, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	18, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
+	18, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
 	3,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
 	10, // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
 	2,  // 8: tutti.rows.FleetRun.farewell:type_name -> tutti.rows.FleetFarewell
-	18, // 9: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
-	17, // 10: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
-	17, // 11: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
-	19, // 12: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	20, // 13: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	17, // 14: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	21, // 15: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	17, // 16: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
-	19, // 17: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
+	19, // 9: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
+	18, // 10: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	18, // 11: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	20, // 12: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	21, // 13: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	18, // 14: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	22, // 15: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	18, // 16: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	20, // 17: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
 	11, // 18: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
 	0,  // 19: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
-	22, // 20: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	23, // 21: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 20: tutti.rows.FleetSilence.lags:type_name -> tutti.rows.FleetSilence.Lag
+	23, // 21: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	24, // 22: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }
@@ -1995,7 +2062,7 @@ func file_tutti_rows_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

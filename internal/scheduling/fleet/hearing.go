@@ -16,6 +16,8 @@ const (
 	waveGap, leastWave     = core.WaveGap, core.LeastWave
 	// reconnect is how long an agent may take to be heard, once it can be.
 	reconnect = 3 * time.Second
+	// Up to mostLags agents that have been quiet for over leastLag are dated by themselves, so that they do not date the others.
+	leastLag, mostLags = time.Second, 64
 )
 
 // hearingKey names the FleetSilence row of no agent.
@@ -66,6 +68,11 @@ func (f *Fleet) keepWatch() {
 // startHearing takes up an earlier leader's record, whose clock may have been ahead of this one's.
 func (f *Fleet) startHearing() {
 	v, now := &f.hearing, f.env.Now()
+	for _, lag := range v.row.Lags {
+		if i := int(lag.Agent) - 1; i < len(f.agents) && f.agents[i].state != silent {
+			f.agents[i].lostAt -= core.Time(lag.By)
+		}
+	}
 	var quiet []*peer
 	for i := range f.agents {
 		p := &f.agents[i]
@@ -99,16 +106,25 @@ func (f *Fleet) tick() {
 		f.saveHearing()
 		return
 	}
-	since := now
+	since, quiet := now, []*peer(nil)
 	f.forAgents(urgent, func(p *peer) {
-		if p.state == present {
-			since = min(since, f.lastHeardFrom(p))
+		switch heard := f.lastHeardFrom(p); {
+		case p.state != present:
+		case now.Sub(heard) > leastLag && len(quiet) < mostLags:
+			quiet = append(quiet, p)
+		default:
+			since = min(since, heard)
 		}
 	}, func() {
-		if len(f.shares) > 0 {
-			v.row.Since = int64(since)
-			f.saveHearing()
+		if len(f.shares) == 0 {
+			return
 		}
+		v.row.Since = int64(since)
+		v.row.Lags = make([]*rows.FleetSilence_Lag, 0, len(quiet))
+		for _, p := range quiet {
+			v.row.Lags = append(v.row.Lags, &rows.FleetSilence_Lag{Agent: int32(p.number), By: int64(max(0, since-f.lastHeardFrom(p)))})
+		}
+		f.saveHearing()
 	})
 }
 
@@ -119,7 +135,7 @@ func (f *Fleet) saveHearing() {
 	row := f.hearing.row
 	f.hearing.saved = true
 	f.env.Put(hearingKey, &rows.FleetSilence{
-		Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf, Steady: int64(f.env.SteadySince()),
+		Since: row.Since, Lags: row.Lags, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf, Steady: int64(f.env.SteadySince()),
 	})
 }
 
