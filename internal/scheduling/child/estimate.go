@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -78,6 +79,8 @@ func (c *Child) answerEstimates(m *wire.AskEstimates) {
 	for _, job := range m.Jobs {
 		if e := c.planner.Part(job); e != nil && e.WhyCapped() != "" {
 			answer.Quotes = append(answer.Quotes, &wire.Quote{Job: job, Reason: e.WhyCapped()})
+		} else if c.book.weights.lacks(job, c.env.Now()) {
+			answer.Quotes = append(answer.Quotes, &wire.Quote{Job: job, Reason: lobby.LacksMemory})
 		} else if e != nil {
 			entries = append(entries, e)
 		}

@@ -53,7 +53,7 @@ func (c plannerHost) Quote(q *wire.Quote) {
 		q.Overhead = int64(e.Margins().Lead + e.Margins().Tail)
 		c.forecastQuote(q, e)
 		if q.Turn {
-			q.Reason = c.whyNotSooner(q, e)
+			q.Reason = c.orLackOfMemory(q.Job, c.whyNotSooner(q, e))
 		}
 	}
 	c.link.sendQuote(q)
@@ -65,7 +65,7 @@ func (c plannerHost) QuoteLater(q *wire.Quote, e *planner.Entry, passing bool) {
 	send := c.link.quoteLater(q)
 	answer := func(est estimate) {
 		q.Likely, q.Latest = int64(est.likely), int64(est.latest)
-		send(est.start, est.reason)
+		send(est.start, c.orLackOfMemory(q.Job, est.reason))
 	}
 	if passing {
 		c.estimateExactly(e, answer)

@@ -70,6 +70,8 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		v.fenced = jobspec.Fenced(row.Unheard, core.Time(row.Fence))
 	case row.Preparation == nil && c.fleet.Lingers(row.Id):
 		v.fenced = jobspec.Lingering
+	case c.lobby.AwaitsCancel(row.Id):
+		v.fenced = lobby.AwaitingCancel
 	default:
 		v.fenced = c.lobby.BehindFence(row.Id)
 	}
@@ -121,7 +123,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if v.fenced != "" {
 		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE
 	}
-	if v.fenced == lobby.FencedReason { // The plan does not know when that is lifted.
+	if v.fenced == lobby.FencedReason || v.fenced == lobby.AwaitingCancel { // The plan does not know when that is lifted.
 		s.Start, s.Forecast = 0, nil
 	}
 	if v.silence != nil {

@@ -1,13 +1,11 @@
 package child
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -40,16 +38,6 @@ func TestOneUsersHoldsLeaveMemoryForOthers(t *testing.T) {
 	array := spec("bob", 1, 60, 60)
 	array.Array = &tuttiv1.Array{Indices: "1-500"}
 	r.submit(array)
-}
-
-func TestKnownAWorkflowIsNotToldThatItWaitsForMemory(t *testing.T) {
-	r := rigFullOfHolds(t)
-	part := r.partOf(400_000, "ann", 1, time.Minute)
-	var wrong error
-	if r.quote(part).Turn && !r.holdScript(part, 100_000) {
-		wrong = errors.New("it is told that its turn has come, and is then refused as if it had lost a race")
-	}
-	knownbug.Expect(t, "T29-8", wrong)
 }
 
 func TestHoldsCannotFillAClustersMemory(t *testing.T) {

@@ -34,6 +34,35 @@ func (l *Lobby) Stays(id uint64) bool {
 	})
 }
 
+// LacksMemory is the reason of a workflow whose hold a cluster has refused for its weight.
+const LacksMemory = "its scheduler has no memory left for the workflow's scripts, until some other jobs are over"
+
+// AwaitingCancel is the reason of a job for which AwaitsCancel is true.
+const AwaitingCancel = "a cancel names it, and is waiting for the schedulers of the other jobs that it names: cancel this one alone, or wait for those"
+
+// AwaitsCancel reports whether a queued job stays for a cancel that has had only its first round.
+func (l *Lobby) AwaitsCancel(id uint64) bool {
+	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool {
+		if !s.Request.Cancel || !s.prepared() {
+			return false
+		}
+		job, _ := l.host.Live(id)
+		return s.names(id, job.User) || s.names(job.Ticket.GetArray(), job.User)
+	})
+}
+
+// NamedByCancels returns, among others, the queued jobs for which AwaitsCancel is true.
+func (l *Lobby) NamedByCancels() (ids []uint64) {
+	for _, s := range l.sweeps.all {
+		if s.Request.Cancel && s.prepared() {
+			for _, id := range s.Request.Ids {
+				ids = append(append(ids, id), l.Underway(id)...)
+			}
+		}
+	}
+	return ids
+}
+
 // names reports whether a sweep has an id, and the right to change that owner's jobs.
 func (s *sweep) names(id uint64, owner string) bool {
 	if !s.Admin && s.User != owner {

@@ -77,7 +77,7 @@ func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
 	p.agreeing.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
 		var o outlook
 		if pl.silent() == nil {
-			o = pl.outlook(p.env.Now())
+			o = pl.shownOutlook(p.env.Now())
 		}
 		askers := w.askers
 		w.askers = nil
@@ -180,7 +180,7 @@ func (n *negotiator) endSlice(s *inquiry) {
 	for _, summary := range s.slice() {
 		var o outlook
 		if pl := s.polls[summary.Id]; pl != nil && pl.silent() == nil {
-			o = pl.outlook(n.env.Now())
+			o = pl.shownOutlook(n.env.Now())
 		}
 		if w := n.live[summary.Id]; w != nil {
 			o = w.outlookOr(o)

@@ -49,6 +49,11 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		return nil
 	}
 	ls := &listing{call: call, request: request, lost: lost, unknown: p.unknowns(matching), others: others}
+	for _, id := range p.lobby.NamedByCancels() {
+		if w := matching[id]; w != nil {
+			ls.unknown[id] = p.explained(w)
+		}
+	}
 	ls.live = p.guestsIn(ls, ids)
 	if len(matching) <= shortListing {
 		for _, w := range matching { //nolint:gocritic // sorted in the end
@@ -67,6 +72,7 @@ type listing struct {
 	call    *core.Call
 	request *tuttiv1.ListRequest
 	lost    []lostLink
+	// unknown has the summaries that replace those of live: the state is unknown, or a cancel is.
 	unknown map[uint64]*tuttiv1.Summary
 	live    []*tuttiv1.Summary
 	// others are the ids that were named and were not live.

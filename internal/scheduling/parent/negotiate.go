@@ -261,7 +261,7 @@ func (n *negotiator) pause(w *workflow, estimate core.Time) {
 		return
 	}
 	w.pausedUntil = n.env.Now().Add(retryPause + n.stagger(w))
-	n.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
+	n.show(w, estimate, "a cluster has not held the start that it offered, for lack of nodes or of memory for its scripts; it will ask again shortly")
 }
 
 // commit decides the round. The children hear of a first decision while it is being saved:

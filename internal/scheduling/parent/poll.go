@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/calibration"
+	"tutti/internal/scheduling/lobby"
 )
 
 // A poll asks each part of a workflow for a quote.
@@ -176,4 +177,12 @@ func (pl *poll) outlook(now core.Time) outlook {
 
 func (b bid) estimate() core.Time {
 	return cmp.Or(core.Time(b.quote.Estimate), core.Never)
+}
+
+// shownOutlook has no start for a workflow that waits for a cluster's memory, of which the plan knows nothing.
+func (pl *poll) shownOutlook(now core.Time) outlook {
+	if i := slices.IndexFunc(pl.bids, func(b bid) bool { return b.quote.Reason == lobby.LacksMemory }); i >= 0 {
+		return outlook{reason: pl.bids[i].whyItWaits()}
+	}
+	return pl.outlook(now)
 }

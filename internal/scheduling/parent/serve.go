@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // Serve takes a client's request.
@@ -122,6 +123,9 @@ func (p *Parent) obstacle(w *workflow) string {
 	}
 	if w.row.State != tuttiv1.State_STATE_WAITING || !w.eligible() {
 		return ""
+	}
+	if p.lobby.AwaitsCancel(w.id) {
+		return lobby.AwaitingCancel
 	}
 	if l := closedLink(w.parts); l != nil {
 		return l.outOfReach()
