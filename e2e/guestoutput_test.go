@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -29,4 +31,19 @@ func TestOutputNamesTheGuestOfAHeldWorkflowThatItLeavesOut(t *testing.T) {
 		}
 		knownbug.Expect(t, "T29-10", wrong)
 	})
+}
+
+func TestOutputNamesTheFileOfAnEarlierRunThatThisMachineLacks(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, "echo one; echo > first; "+untilEnd, "echo two; echo > second; "+untilEnd)
+	spec.Pieces[0].Script.Output, spec.Pieces[1].Script.Output = "here", "there"
+	id := s.submit(spec).Id
+	s.read("first")
+	s.read("second")
+	s.says(0, "scontrol", "requeuehold", fmt.Sprint(id))
+	s.await(id, "its hold", inState(tuttiv1.State_STATE_WAITING))
+	check(t, os.Remove(filepath.Join(s.work, "there")))
+	if said := s.says(1, "tutti", "output", fmt.Sprint(id)); !strings.Contains(said, "one") || !strings.Contains(said, "there is not on this machine") {
+		t.Errorf("it said %q", said)
+	}
 }

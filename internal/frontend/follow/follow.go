@@ -57,6 +57,7 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	mute := map[string]bool{}
 	p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
 		f.compare(context.WithoutCancel(ctx), c, mute)
+		f.doubt(r.Note)
 		return f.read(context.WithoutCancel(ctx), c, buffer, offset) // Each read has its own patience, and the reader may be slow.
 	}
 	defer p.close()

@@ -42,6 +42,8 @@ type printer struct {
 	requeued uint64
 	// leftOut names a guest's file of such a job, which only its host could find.
 	leftOut error
+	// lacking names one of this site's that is not on this machine.
+	lacking error
 	read    func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
 	buffer  [step.LargestRead]byte
 }
@@ -90,17 +92,17 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 	switch _, named := p.restarts[summary.Id]; {
 	case named:
 	case summary.State == tuttiv1.State_STATE_FAILED && strings.Contains(summary.Reason, jobspec.StageFailed):
-		p.addEarlier(job, restarts) // A bridge does not name them.
+		p.addEarlier(job, restarts, false) // A bridge does not name them.
 	case restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)):
-		p.addEarlier(job, restarts-1)
+		p.addEarlier(job, restarts-1, true)
 		p.requeued = summary.Id
 	}
 	return nil
 }
 
 // addEarlier works out the files of a run or a stage-in, which the scheduler does not name.
-// It passes over those that are not there.
-func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
+// It passes over those that are not there, and says so if they are a run's.
+func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32, ran bool) {
 	pieces := job.Spec.GetPieces()
 	for i, piece := range pieces {
 		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
@@ -116,6 +118,8 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 			path := jobenv.Within(piece.Script.Dir, name)
 			if _, err := os.Stat(path); err == nil {
 				p.add(location{path: path}, to, job)
+			} else if ran {
+				p.lacking = cmp.Or(p.lacking, fmt.Errorf("%s is not on this machine, so what job %d last wrote there, if anything, is only on its node", path, job.Summary.Id))
 			}
 		}
 		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, jobspec.PieceWord(pieces, i), len(pieces)))
@@ -252,7 +256,7 @@ func (p *printer) trouble() error {
 	case len(unread) == 1:
 		return unread[0].err
 	case len(p.byPath) > 0, p.leftOut != nil:
-		return p.leftOut
+		return errors.Join(p.leftOut, p.lacking)
 	case p.requeued != 0:
 		return fmt.Errorf("job %d has not run since it was requeued, and the files of its earlier run were not found", p.requeued)
 	case p.latest == nil || queued(p.latest):

@@ -38,6 +38,8 @@ type source struct {
 	// host is the node that wrote it. Compared is set once that has been asked about the file here, and other if it has another.
 	host            string
 	compared, other bool
+	// vouched is set once it has said that the file here is its own, or the user has been told that it cannot say.
+	vouched bool
 
 	visit *step.Visit
 	node  string
@@ -51,7 +53,7 @@ func (s *source) writtenBy(job uint64, piece int, run *tuttiv1.PieceRun) {
 	if started := time.Unix(0, int64(core.TimeOf(run.Started))); s.request == nil || started.After(s.written) {
 		s.close()
 		s.request, s.written = &tuttiv1.VisitRequest{Id: job, Piece: int32(piece), Files: true}, started
-		s.host, s.compared, s.other = append(jobenv.NodeNames(run.Nodes), "")[0], false, false
+		s.host, s.compared, s.other, s.vouched = append(jobenv.NodeNames(run.Nodes), "")[0], false, false, false
 	}
 }
 
@@ -83,6 +85,7 @@ func (s *source) compare(ctx context.Context, c *client.Client, mute map[string]
 		visit := s.visit
 		defer context.AfterFunc(ctx, func() { visit.Close() })()
 		s.other, behind = s.differs()
+		s.vouched = ctx.Err() == nil
 	}
 	// One that is only behind may be shared, so it is compared again if the node goes.
 	if s.compared = !behind; !behind {
@@ -90,6 +93,14 @@ func (s *source) compare(ctx context.Context, c *client.Client, mute map[string]
 	}
 	if ctx.Err() != nil {
 		mute[s.host] = true
+	}
+}
+
+// doubt says, once, that the file here is read with no word from its node.
+func (s *source) doubt(note func(string)) {
+	if !s.vouched && s.host != "" && s.path != os.DevNull && s.isHere() {
+		s.vouched = true
+		note(fmt.Sprintf("%s could not be asked, so this is this machine's %s, which is the job's only if that folder is shared", s.host, s.path))
 	}
 }
 
