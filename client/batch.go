@@ -52,7 +52,7 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 			continue
 		}
 		s := route(spec)
-		queues[s] = append(queues[s], entry{spec: keyedSpec(spec), result: &results[i]})
+		queues[s] = append(queues[s], entry{spec: keyedSpec(spec, s), result: &results[i]})
 		if !jobspec.Singleton(spec) {
 			unsent[spec.GetName()] = true
 		}
@@ -130,7 +130,7 @@ func (s *scheduler) submitChunk(ctx context.Context, open []entry) []entry {
 	// An entry's own result tells of its try. Otherwise only the request's failure can.
 	itemized := false
 	err := s.repeatNoting(ctx, writes, func(ctx context.Context, replica api) error {
-		request := &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, len(open))}
+		request := &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, len(open)), Sought: true}
 		for i, e := range open {
 			if request.Specs[i] = e.spec; e.doubtful {
 				request.Specs[i] = asRepeat(e.spec)

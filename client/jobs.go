@@ -35,8 +35,8 @@ func (c *Client) submit(ctx context.Context, spec *tuttiv1.JobSpec, origin uint6
 	if err != nil {
 		return nil, err
 	}
-	spec = keyedSpec(spec)
 	bound := c.route(ctx)(spec)
+	spec = keyedSpec(spec, bound)
 	for began, turns := time.Now(), 0; ; turns++ {
 		giveWay(ctx, began, turns)
 		if turns > 0 || !sought {
@@ -44,7 +44,7 @@ func (c *Client) submit(ctx context.Context, spec *tuttiv1.JobSpec, origin uint6
 				return job, err
 			}
 		}
-		request := &tuttiv1.SubmitRequest{Spec: spec, Origin: origin}
+		request := &tuttiv1.SubmitRequest{Spec: spec, Origin: origin, Sought: true}
 		response, err := callNoting(ctx, bound, writes, api.Submit, request, func() { request.Spec = asRepeat(request.Spec) })
 		failure, failed := errors.AsType[*Error](err)
 		if !failed || failure.stale == nil {
@@ -82,7 +82,7 @@ func (c *Client) recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 ) (*tuttiv1.SubmitResponse, error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
-	request = &tuttiv1.SubmitRequest{Spec: request.Spec, Origin: request.Origin, BoundFor: request.BoundFor, Recall: true}
+	request = &tuttiv1.SubmitRequest{Spec: request.Spec, Origin: request.Origin, BoundFor: request.BoundFor, Recall: true, Sought: true}
 	var different atomic.Pointer[error]
 	responses, err := join(askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.SubmitResponse, error) {
 		s, err := c.named(ctx, name)
@@ -128,10 +128,10 @@ func keyed[M interface {
 	return copied.Interface().(M)
 }
 
-func keyedSpec(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+func keyedSpec(spec *tuttiv1.JobSpec, bound *scheduler) *tuttiv1.JobSpec {
 	sent := keyed(spec)
 	if sent != spec {
-		sent.FreshKey = true
+		sent.Key, sent.FreshKey = jobspec.DrawnKey(sent.Key, bound.group), true
 	}
 	return sent
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -136,5 +137,28 @@ func TestNoKeySkipsASchedulerThatIsBackOrOnlyAsksForAPause(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A scheduler that has been silent gets only a moment at first, and these take longer.
+func TestAKeyWaitsForAQuorumThatIsSlow(t *testing.T) {
+	c, err := client.Open(apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok && !request.Recall {
+			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001}}, nil
+		} else if call.Group == 2 {
+			return nil, connect.NewError(connect.CodeUnavailable, "no leader")
+		} else if call.Group == 0 && ok {
+			time.Sleep(2500 * time.Millisecond)
+		}
+		return nil, connect.NewError(connect.CodeNotFound, "none")
+	}).Credential)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := c.Submit(ctx, &tuttiv1.JobSpec{Key: "k", Limit: 60, Pieces: []*tuttiv1.Piece{{Cluster: "basalt", Nodes: 1}}}); err != nil {
+		t.Error(err)
 	}
 }

@@ -91,20 +91,6 @@ func TestATerminalFromOutsideIsRefusedForSeveralTasks(t *testing.T) {
 	s.says(0, "srun", "--jobid", id, "-n1", "--pty", "true")
 }
 
-// SubmitFrom, with no look for the key before it, is one bare call of the API.
-func TestKnownBareCallsMakeAJobOnEachSchedulerWithOneKey(t *testing.T) {
-	s := newSite(t)
-	spec := s.spec(1, time.Minute, "true")
-	spec.Key, spec.Held = "k", true
-	first := must(s.client.SubmitFrom(s.ctx, spec, 0))(t)
-	spec.Pieces[0].Cluster = "birch"
-	var wrong error
-	if second, err := s.client.SubmitFrom(s.ctx, spec, 0); err == nil {
-		wrong = fmt.Errorf("it made jobs %d and %d", first.Id, second.Id)
-	}
-	knownbug.Expect(t, "F97", wrong)
-}
-
 func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
 	s := newSite(t)
 	for key := range 20 {
@@ -129,7 +115,7 @@ func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
 	}
 }
 
-func TestKnownANewerLocalFilePassesForThatOfASilentNode(t *testing.T) {
+func TestALocalFileThatASilentNodeCannotVouchForIsCalledSo(t *testing.T) {
 	s := newSite(t)
 	spec := s.spec(1, time.Hour, "echo from the job")
 	spec.Pieces[0].Script.Output = "log"
@@ -142,11 +128,11 @@ func TestKnownANewerLocalFilePassesForThatOfASilentNode(t *testing.T) {
 	for i, word := range cmd.Args {
 		cmd.Args[i] = strings.ReplaceAll(word, "-d yesterday", "")
 	}
-	var wrong error
-	if printed, err := cmd.Output(); err == nil && string(printed) == "stale\n" {
-		wrong = errors.New("it printed the local file")
+	var said strings.Builder
+	cmd.Stderr = &said
+	if printed, err := cmd.Output(); err != nil || string(printed) != "stale\n" || !strings.Contains(said.String(), "the job's only if that folder is shared") {
+		t.Errorf("it printed %q, said %q, and gave %v", printed, said.String(), err)
 	}
-	knownbug.Expect(t, "E34", wrong)
 }
 
 func TestKnownSacctLacksRunsThatAHistoryHasDropped(t *testing.T) {

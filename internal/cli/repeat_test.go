@@ -18,7 +18,10 @@ import (
 func TestAFullQuotaAfterACommandWithNoAnswerIsUnknown(t *testing.T) {
 	var code atomic.Uint32
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok && request.Recall {
+			return nil, connect.NewError(connect.CodeNotFound, "none")
+		}
 		return nil, connect.NewError(connect.Code(code.Load()), "no")
 	}).Credential)
 	for _, step := range []struct {

@@ -16,7 +16,7 @@ It needs site.toml and the process's folder from "tutti init", and logs to that
 folder. If its data is gone, it catches up from the other replicas.`,
 		Example: "  tutti replica parent 1\n  tutti replica basalt 3 --dir /var/lib/tutti",
 	}
-	config := new(daemon.Config)
+	config := &daemon.Config{Seeker: newSeeker}
 	cmd.Flags().StringVar(&config.Listen, "listen", "", "listen on this `host:port` instead of the replica's address")
 	cmd.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
 		"vouch that the disk is as the replica left it, so that it need not wait for a replica that is down")

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -12,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/frontend/once"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -43,7 +42,7 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 	check := cmd.Flags().Bool("check", false, "print the job as it is understood, and submit nothing")
 	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		spec, err := flags.spec(ctx, v, args)
-		try := once.Try{Spec: spec, Trail: flags.trail, ShowsKey: true}
+		try := once.Try{Spec: spec, Trail: flags.trail}
 		switch slurm := &flags.slurm; {
 		case err != nil && (exitCodeOf(err) != exitBadInput || len(try.Trail.Schedulers) == 0 || flags.job.Key == "" || *check || slurm.TestOnly):
 			return err
@@ -98,9 +97,11 @@ func (v *userVerb) submit(ctx context.Context, try once.Try) (*tuttiv1.Summary, 
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
 	given := try.Spec.Key
-	try.Spec.Key = cmp.Or(given, rand.Text())
+	if given == "" {
+		try.Spec.Key = v.DrawKey(ctx, try.Spec)
+	}
 	note := once.Take(v.User(), try.Spec.User, try.Spec.Key)
-	if note.Earlier || once.LooksDrawn(given) {
+	if _, drawn := jobspec.LooksDrawn(given); note.Earlier || drawn {
 		try.Past = once.Unanswered
 	} else if given != "" {
 		try.Past = once.Chosen

@@ -9,7 +9,6 @@ package once
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -60,8 +59,6 @@ type Try struct {
 	// Trail has the schedulers to which the command could lead.
 	Trail sbatch.Trail
 	Past  Past
-	// ShowsKey says that a try with no answer gives its key to the user, who may then use it for another command.
-	ShowsKey bool
 }
 
 // A Past is what is known of a key's earlier use.
@@ -88,9 +85,6 @@ func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 	if job != nil {
 		return job, nil
 	}
-	if t.Past == Unused && t.ShowsKey && errors.Is(err, client.ErrUnknown) {
-		_, _ = c.Canvass(context.WithoutCancel(ctx), t.question()) // It only tells the others where the key has gone.
-	}
 	failure, ok := errors.AsType[*client.Error](err)
 	if !ok || t.Past < Unanswered || !t.leavesOpen(failure) {
 		return nil, cmp.Or(err, t.Misfit)
@@ -111,10 +105,4 @@ func (t Try) leavesOpen(failure *client.Error) bool {
 	default:
 		return true
 	}
-}
-
-// LooksDrawn reports whether a key has the form of those that a command draws for itself.
-// Such a key is shown to its user only if the try has no answer.
-func LooksDrawn(key string) bool {
-	return len(key) == len(rand.Text()) && strings.Trim(key, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }

@@ -24,7 +24,7 @@ func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 	}
 	switch {
 	case errors.Is(err, client.ErrUnavailable):
-		return nil, fmt.Errorf("%w\nAn earlier try with this key may have gone there. A new key needs only its own cluster, if its job names one cluster and one size", err)
+		return nil, fmt.Errorf("%w\nAn earlier try with this key may have gone there. A new job that is given no key needs only its own cluster, if it names one cluster and one size", err)
 	case found.GetJob() != nil && t.Past == Inherited:
 		return nil, &AmbiguousError{found.Job}
 	}

@@ -3,6 +3,8 @@ package jobspec
 import (
 	"crypto/sha256"
 	"slices"
+	"strconv"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -78,4 +80,24 @@ func ChangeOnce(env core.SchedulerEnv, call *core.Call, key string, change func(
 		env.Put(row, &rows.UsedKey{})
 	}
 	return err
+}
+
+// drawnLength is that of the random part of a drawn key.
+const drawnLength = 26
+
+// DrawnKey returns the key that a sender makes of a random text, for a job that is bound for a group. Its first
+// try tells no other scheduler, so the key itself says which one every later try must ask.
+func DrawnKey(random string, group int) string { return random + "_" + strconv.Itoa(group) }
+
+// LooksDrawn reports whether a key has the form of those that senders draw for themselves. Those of earlier
+// versions, and sbatch's, name no group, and give -1.
+func LooksDrawn(key string) (group int, drawn bool) {
+	random, number, named := strings.Cut(key, "_")
+	group, err := strconv.Atoi(number)
+	if len(random) != drawnLength || strings.Trim(random, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") != "" {
+		return -1, false
+	} else if err != nil || group < 0 {
+		return -1, !named
+	}
+	return group, true
 }

@@ -23,8 +23,11 @@ type Submission struct {
 	// Refusal is why it can make no new job. A job that its key has made is found all the same.
 	Refusal error
 	recall  bool
-	// Elsewhere is set for a recall that is bound for another scheduler. It names the site's others, which may have the job.
-	Elsewhere []string
+	// Cedes is set for a recall that is bound for another scheduler.
+	Cedes bool
+	// elsewhere names, for a recall, the site's other schedulers that keep keys. With sought, its answer always has them.
+	elsewhere []string
+	sought    bool
 	// Tried has the other schedulers for which the key's tries were bound. Earlier adds those before this one.
 	Tried []string
 	// stated is how many refusals the try knows of, and refusals how many there have been.
@@ -65,9 +68,11 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	if request.Recall {
 		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
 		if name := request.BoundFor; name != s.GroupName(group) && (name == site.ParentName || slices.Contains(s.ClusterNames(), name)) {
-			done.Tried = []string{name}
-			done.Elsewhere = slices.DeleteFunc(append(s.ClusterNames(), site.ParentName), func(other string) bool { return other == s.GroupName(group) })
+			done.Tried, done.Cedes = []string{name}, true
 		}
+		done.sought, done.elsewhere = request.Sought, slices.DeleteFunc(append(s.ClusterNames(), site.ParentName), func(other string) bool {
+			return other == s.GroupName(group) || other != site.ParentName && s.Cluster(other).Slurm != nil
+		})
 	}
 	if done.digests != nil {
 		done.digests.Origin = request.Origin

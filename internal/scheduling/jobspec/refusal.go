@@ -25,10 +25,10 @@ func (s *Submission) Refuse(env core.SchedulerEnv) {
 
 // Directions returns the answer to a recall that has found no job, if there is more to say than that. It follows Earlier.
 func (s *Submission) Directions() *tuttiv1.SubmitResponse {
-	if !s.recall || len(s.Tried) == 0 {
+	if !s.recall || len(s.Tried) == 0 && !s.sought {
 		return nil
 	}
-	return &tuttiv1.SubmitResponse{Elsewhere: s.Elsewhere, Tried: s.Tried}
+	return &tuttiv1.SubmitResponse{Elsewhere: s.elsewhere, Tried: s.Tried}
 }
 
 // Stale returns the answer to a try that may be older than a refusal, or else nil. It follows Earlier.

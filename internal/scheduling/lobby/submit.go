@@ -32,7 +32,7 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	if submission.Elsewhere != nil && !l.cede(submission, call.NoRoom != nil) {
+	if submission.Cedes && !l.cede(submission, call.NoRoom != nil) {
 		return 0, unbarred("the job is bound for another scheduler")
 	}
 	if directions := submission.Directions(); directions != nil {

@@ -18,6 +18,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/tether"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/server/gateway"
 	"tutti/internal/server/slurmcli"
 	"tutti/internal/server/transport"
 	"tutti/internal/server/witness"
@@ -35,6 +36,8 @@ type Config struct {
 	Listen string
 	// TrustDisk is replica.Config's.
 	TrustDisk bool
+	// Seeker gives a replica its way to look for a key on the other schedulers.
+	Seeker func(*pki.Credential) gateway.Seeker
 	// SlurmCommands are the names under which an agent offers this program to scripts.
 	SlurmCommands []string
 	// LogStderr and LogJSON choose other than key=value lines in the process's folder.

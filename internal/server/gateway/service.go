@@ -49,6 +49,14 @@ func logged[Response proto.Message](ctx context.Context, g *Gateway, what string
 }
 
 func (s service) Submit(ctx context.Context, r *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
+	if visitOf(ctx).caller.Addr.Replica != 0 && !r.Recall {
+		return nil, errOnlyRecall
+	}
+	if a := s.seekKeys(ctx, r)[0]; a.err != nil {
+		return nil, a.err
+	} else if a.given() {
+		return a.build().(*tuttiv1.SubmitResponse), nil
+	}
 	return one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
 }
 
@@ -169,19 +177,31 @@ func (s service) SubmitBatch(ctx context.Context, r *tuttiv1.SubmitBatchRequest)
 	}
 	// A batch keeps its order, so one for several owners waits in the caller's line.
 	owner := r.Specs[0].GetUser()
-	requests := make([]proto.Message, len(r.Specs))
+	requests := make([]*tuttiv1.SubmitRequest, len(r.Specs))
 	for i, spec := range r.Specs {
-		requests[i] = &tuttiv1.SubmitRequest{Spec: spec}
+		requests[i] = &tuttiv1.SubmitRequest{Spec: spec, Sought: r.Sought}
 		if spec.GetUser() != owner {
 			owner = ""
 		}
 	}
-	answers, err := s.exchange(ctx, &s.lanes.changes, owner, requests...)
-	if err != nil {
-		return nil, err
+	answers, open := s.seekKeys(ctx, requests...), make([]proto.Message, 0, len(requests))
+	for i, request := range requests {
+		if !answers[i].given() {
+			open = append(open, request)
+		}
+	}
+	var served []answer
+	if len(open) > 0 {
+		var err error
+		if served, err = s.exchange(ctx, &s.lanes.changes, owner, open...); err != nil {
+			return nil, err
+		}
 	}
 	room := endpoint.MaxAnswerBytes / 2
 	for _, a := range answers {
+		if !a.given() {
+			a, served = served[0], served[1:]
+		}
 		r := result(a)
 		// Its jobs have been made, so a batch cannot be refused. A repeated key may name a job with a long list of nodes.
 		if room -= proto.Size(r); room < 0 && r.Job != nil {
