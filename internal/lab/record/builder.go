@@ -37,6 +37,8 @@ type Builder struct {
 	prologs   []prologLine
 	kills     map[core.Peer][]core.Time
 	witnesses []*wire.Witness
+	processes []*Process
+	restarts  []restart
 }
 
 type fault struct {
@@ -84,6 +86,7 @@ func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
 	f.addUpkeep(r)
 	f.addReserves(r)
 	f.addWitnesses(r)
+	f.addProcesses(r)
 	return r
 }
 

@@ -32,6 +32,8 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "prepare", r.Prepares),
 		writeLines(out, "stage", r.Stages),
 		writeLines(out, "epilog", r.Epilogs),
+		writeLines(out, "process", r.Processes),
+		writeLines(out, "restart", r.Restarts),
 		writeLines(out, "halt", r.Halts),
 		writeLines(out, "expiry", r.Expiries),
 		writeLines(out, "pass", r.Passes),
@@ -109,6 +111,10 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Stages)
 	case "epilog":
 		return appendTo(&r.Epilogs)
+	case "process":
+		return appendTo(&r.Processes)
+	case "restart":
+		return appendTo(&r.Restarts)
 	case "halt":
 		return appendTo(&r.Halts)
 	case "expiry":

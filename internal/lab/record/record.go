@@ -62,6 +62,9 @@ type Record struct {
 	Passes                    []Pass
 	Faults                    []Fault
 	Finals                    []Final
+	// Only a simulation with scripts has these.
+	Processes []Process
+	Restarts  []Restart
 	// Stop is nil if the run was cut short.
 	Stop *Stop
 }

@@ -44,6 +44,9 @@ var outcomeWords = map[wire.Outcome]string{
 	wire.Outcome_OUTCOME_PREEMPTED: Preempted,
 }
 
+// OutcomeWord returns the record's word for how a share has ended.
+func OutcomeWord(outcome wire.Outcome) string { return cmp.Or(outcomeWords[outcome], KilledAlone) }
+
 // shares pairs agents' starts with their ends, in order of start. A start that
 // follows an end is a second run, and not a repeat. An agent that took over a
 // failed node's place has two shares of one piece.
@@ -76,7 +79,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 			}
 		case wire.Witness_KIND_RUN_TOLD:
 			if s := latest[key]; s != nil {
-				s.told, s.outcome = new(f.seconds(at)), cmp.Or(outcomeWords[w.Outcome], KilledAlone)
+				s.told, s.outcome = new(f.seconds(at)), OutcomeWord(w.Outcome)
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
 			if s := latest[key]; s != nil && !s.isFrozen() {
@@ -88,7 +91,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 			}
 		case wire.Witness_KIND_RUN_ENDED:
 			if s := latest[key]; s != nil && s.end == core.Never {
-				s.end, s.outcome = at, cmp.Or(outcomeWords[w.Outcome], KilledAlone)
+				s.end, s.outcome = at, OutcomeWord(w.Outcome)
 			}
 		}
 	}

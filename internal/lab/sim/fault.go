@@ -113,7 +113,11 @@ func (s *Sim) Strike(line *trace.Line, addrs ...core.Addr) {
 			return enlist(&s.full.cuts, &c)
 		}
 		for _, p := range processes {
-			undos = append(undos, p.suffer(kind, line.By))
+			if p.machine != nil {
+				undos = append(undos, p.sufferWithMachine(kind, line.By, line.How != ""))
+			} else {
+				undos = append(undos, p.suffer(kind, line.By))
+			}
 		}
 		return func() {
 			for _, undo := range undos {

@@ -26,6 +26,7 @@ type full struct {
 	arrivals map[[2]*process]core.Time
 	// readings are by group.
 	readings [][]siteReading
+	onStart  []func(Start)
 }
 
 func newFull(sim *Sim) *full {
@@ -45,6 +46,9 @@ func newFull(sim *Sim) *full {
 			addr := core.Addr{Peer: core.Peer{Group: cluster.Group, Agent: i + 1}}
 			f.agents[cluster.Group] = append(f.agents[cluster.Group], f.newProcess(addr))
 		}
+	}
+	if sim.options.Scripts != nil {
+		f.addMachines()
 	}
 	return f
 }
@@ -114,6 +118,8 @@ func (s *Sim) CopyDisks() {
 	s.full.each(func(p *process) {
 		if p.disk != nil {
 			p.disk.copy()
+		} else if p.machine != nil {
+			p.machine.CopyDisk()
 		}
 	})
 }

@@ -20,7 +20,11 @@ func (s *Sim) LiveRows(group int) []core.Key {
 }
 
 func (l *life) newAgent(env core.Env) core.StateMachine {
-	l.agent = agent.New(env, l.facility.Site.Group(l.facility.Local(l.addr.Group)), l.addr.Agent, nil)
+	if l.machine != nil {
+		l.agent = l.newScriptedAgent(env)
+	} else {
+		l.agent = agent.New(env, l.facility.Site.Group(l.facility.Local(l.addr.Group)), l.addr.Agent, nil)
+	}
 	return loggedStateMachine{l.agent, l}
 }
 

@@ -110,7 +110,9 @@ func (s *Sim) submit(line *trace.Line) {
 		}
 	}
 	if spec := line.Submission(s.zero, s.builder.Number); spec != nil {
-		s.complete(spec, line)
+		if s.complete(spec, line); s.options.Scripts != nil {
+			s.options.Scripts(line, spec)
+		}
 		exchange(s, line.Group(s.site), line.User, &tuttiv1.SubmitRequest{Spec: spec}, answered)
 	} else {
 		answered(nil, record.NotSent(s.now))

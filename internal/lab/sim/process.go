@@ -6,6 +6,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/facility"
+	"tutti/internal/lab/scriptsim"
 	"tutti/internal/replication/replica"
 	"tutti/internal/replication/session"
 	"tutti/internal/scheduling/agent"
@@ -28,6 +29,8 @@ type process struct {
 	clock    machineClock
 	// disk is nil for an agent.
 	disk *disk
+	// machine is set for an agent that runs scripts.
+	machine *scriptsim.Machine
 	// life is nil while the process is down.
 	life *life
 	// downs and pauses count the faults that keep it down or paused.
@@ -118,9 +121,12 @@ func (p *process) kill() {
 	p.downs++
 	l := p.life
 	p.life = nil
-	if p.disk != nil {
+	switch {
+	case p.disk != nil:
 		p.disk.crash()
-	} else if l != nil {
+	case p.machine != nil:
+		p.machine.Close()
+	case l != nil:
 		p.sim.builder.AgentKilled(p.addr.Peer, p.sim.now)
 	}
 	if l != nil {
@@ -138,7 +144,7 @@ func (p *process) shutDown() {
 
 func (p *process) revive() {
 	p.downs--
-	if p.downs == 0 {
+	if p.downs == 0 && !p.awaitsMachine() {
 		p.sim.logf("%s starts", p.actor.name)
 		p.start()
 	}

@@ -41,6 +41,9 @@ func (s *Sim) tellRelayedOfPrologs(backlog []*trace.Line) {
 }
 
 func (s *Sim) tellOfProlog(line *trace.Line) {
+	if s.options.Scripts != nil {
+		return // The machines have had theirs from the start.
+	}
 	names, err := hostlist.Expand(line.Prolog)
 	if err != nil {
 		s.fail("a prolog: %w", err)

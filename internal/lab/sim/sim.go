@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
@@ -71,6 +72,8 @@ type Options struct {
 	Ahead map[string]time.Duration
 	// OtherUsers may use other facilities, as those of the trace's jobs may.
 	OtherUsers []string
+	// Scripts, if set, gives scripts to the submission of each job line. Each agent then has a machine that runs them. It needs Full.
+	Scripts func(*trace.Line, *tuttiv1.JobSpec)
 	// Witness, if set, is shown each witness.
 	Witness func(*wire.Witness)
 	// Progress is told the share of the trace that Play has played.
