@@ -24,7 +24,7 @@ type exploreFlags struct {
 	first, seeds, seed uint64
 	workers, failures  int
 	profile            string
-	slurm              bool
+	slurm, scripts     bool
 }
 
 func newExploreCommand() *cobra.Command {
@@ -44,15 +44,20 @@ func newExploreCommand() *cobra.Command {
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to play at once")
 	flags.IntVar(&f.failures, "max-failures", 10, "stop after this many seeds have failed")
 	flags.BoolVar(&f.slurm, "slurm", false, "play sites whose clusters keep their own Slurm, against a model of it")
+	flags.BoolVar(&f.scripts, "scripts", false, "give every job scripts, on simulated machines")
 	flags.StringVar(&f.profile, "cpu-profile", "", "write a Go CPU profile to `FILE`")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "first")
+	cmd.MarkFlagsMutuallyExclusive("slurm", "scripts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if f.seeds < 1 || f.workers < 1 || f.failures < 1 {
 			return badInput(errors.New("--seeds, --workers and --max-failures must be at least 1"))
 		}
 		if f.slurm {
 			f.first, f.seed = f.first|explore.BridgedSeeds, f.seed|explore.BridgedSeeds
+		}
+		if f.scripts {
+			f.seed |= explore.ScriptSeeds
 		}
 		stop, err := startProfile(f.profile)
 		if err != nil {
@@ -91,6 +96,9 @@ func (f *exploreFlags) sweep(cmd *cobra.Command) error {
 	seeds := explore.InARow(f.first, f.seeds)
 	if !cmd.Flags().Changed("first") && !f.slurm {
 		seeds = explore.Mixed(seeds)
+	}
+	if f.scripts {
+		seeds = explore.WithScripts(seeds, 1)
 	}
 	explore.Each(ctx, seeds, f.workers, func(result explore.Result) {
 		total.add(result)

@@ -103,7 +103,7 @@ func (h *history) checkTime(v *Verdict, j *job) {
 			}
 			lasted, slack := *run.End-run.Start, record.MergeWithin.Seconds()+(*run.End-run.Start)/100
 			least, most := j.limits(run)
-			if least = max(least, j.granted(a)); undisturbed {
+			if least = max(least, j.granted(a)); undisturbed && h.usesGrace(run) {
 				least += or(j.submit.Grace, 0)
 			}
 			// A partner that times out first may have started earlier.

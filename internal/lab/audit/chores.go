@@ -119,7 +119,7 @@ func (h *history) checkPreparations(v *Verdict, uses []use) {
 			if stories[node] == nil {
 				stories[node] = &nodeStory{prologFrom: never}
 			}
-			if wrong := h.follow(stories[node], node, u); wrong != "" && !blamed {
+			if wrong := h.follow(stories[node], node, u); wrong != "" && !blamed && !v.spared[u.id] {
 				v.violate("node %q was %v, %s", node, u, wrong)
 				blamed = true
 			}

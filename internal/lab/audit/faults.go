@@ -46,7 +46,7 @@ type outage struct {
 type faults []outage
 
 // sameHarm has the simulator's own faults that do no more harm than one of a trace.
-var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kill, "drift": trace.Skew}
+var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kill, "kill_watchdogs": trace.Kill, "drift": trace.Skew}
 
 func (h *history) findOutages() (all faults) {
 	all = h.choreOutages()

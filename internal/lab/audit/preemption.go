@@ -72,7 +72,7 @@ func (h *history) checkPreemptions(v *Verdict) (count int) {
 			}
 			if !h.faults.during(a.firstStart-cleanUp, a.lastEnd+lag, down|cut|silent|nodeLost, j.groups()) {
 				lost += max(j.shortest(nil)/mostPreemptions, told-a.lastStart-lag)
-				checkGrace(v, j, a)
+				h.checkGrace(v, j, a)
 			}
 		}
 	}
@@ -135,12 +135,12 @@ func (h *history) evictedLate(j *job, p *record.Promise) bool {
 }
 
 // checkGrace takes an attempt that was preempted with no fault near it.
-func checkGrace(v *Verdict, j *job, a *attempt) {
+func (h *history) checkGrace(v *Verdict, j *job, a *attempt) {
 	for _, run := range a.runs {
 		if run.Outcome != record.Preempted || run.Told == nil || run.End == nil {
 			continue
 		}
-		if had, due := *run.End-*run.Told, or(j.submit.Grace, 0); had < due-due/100-blur || had > or(j.submit.Grace, grace)+lag {
+		if had, due := *run.End-*run.Told, or(j.submit.Grace, 0); had < due-due/100-blur && h.usesGrace(run) || had > or(j.submit.Grace, grace)+lag {
 			v.blame(j, "was preempted at %v, and had %.1f s to stop, not its grace", moment(*run.Told), had)
 		} else if *run.Told > a.preemptedAt()+lag {
 			v.blame(j, "was preempted at %v, but a part of it was told only at %v", moment(a.preemptedAt()), moment(*run.Told))

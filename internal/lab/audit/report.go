@@ -17,6 +17,8 @@ type Report struct {
 	// Recovery is about what node failures and outages cost.
 	Recovery     Verdict      `json:"recovery"`
 	Appointments Appointments `json:"appointments"`
+	// Scripts is set if the record has the processes of simulated machines.
+	Scripts []Verdict `json:"scripts,omitempty"`
 }
 
 // A Verdict is what the record shows about one promise.
@@ -29,6 +31,8 @@ type Verdict struct {
 	Examples   []string `json:"examples,omitempty"`
 	// Unchecked says what the record holds too little to check.
 	Unchecked []string `json:"unchecked,omitempty"`
+	// spared has the jobs that only the checks of scripts can judge.
+	spared map[string]bool
 }
 
 // Appointments counts promised starts that came due or were given up. Aborting
@@ -62,6 +66,11 @@ func (r *Report) Err() error {
 	for i, v := range r.Promises {
 		if !v.OK() {
 			return fmt.Errorf("promise %d is broken: %s", i+1, v.Examples[0])
+		}
+	}
+	for _, v := range r.Scripts {
+		if !v.OK() {
+			return fmt.Errorf("the rule %q is broken: %s", v.Name, v.Examples[0])
 		}
 	}
 	if !r.Recovery.OK() {
@@ -100,6 +109,9 @@ func (r *Report) String() string {
 	if r.Recovery.Checked+r.Recovery.Violations > 0 {
 		verdict("recovery", r.Recovery)
 	}
+	for _, v := range r.Scripts {
+		verdict("scripts", v)
+	}
 	a := &r.Appointments
 	fmt.Fprintf(&b, "appointments: %d kept, %d broken", a.Kept, a.Broken)
 	if a.Broken > 0 {
@@ -120,6 +132,10 @@ func (v *Verdict) violate(format string, args ...any) {
 
 // blame notes a violation that concerns one job.
 func (v *Verdict) blame(j *job, format string, args ...any) {
+	if v.spared[j.id] {
+		v.skip("the runs of jobs whose scripts started again")
+		return
+	}
 	v.violate("%q "+format, append([]any{j.id}, args...)...)
 }
 

@@ -74,6 +74,9 @@ func (b bill) check(played *record.Record) error {
 		for _, run := range played.Runs {
 			if run.ID == submit.ID {
 				low, high := owed(played, run, submit)
+				if played.Processes != nil {
+					low, high = owedWithScripts(played, run, submit)
+				}
 				smallest, largest := portions(played, run, submit)
 				least, most = least+min(low*smallest, low*largest), most+high*largest
 			}
@@ -146,6 +149,32 @@ func owed(played *record.Record, run record.Run, job record.Submit) (least, most
 	return least*0.999 - nodes*rounding, most*1.001 + nodes*rounding
 }
 
+// owedWithScripts is owed for a piece that has one. All its nodes are charged for as long as that runs or waits to start again.
+// Only the script's own are sure to be charged, and only until it exits.
+func owedWithScripts(played *record.Record, run record.Run, job record.Submit) (least, most float64) {
+	first, last := run.Start, *run.End
+	for _, p := range played.Processes {
+		if p.ID != run.ID || p.Attempt != run.Attempt || p.Piece != *run.Piece || p.Kind != record.Script && p.Kind != record.Tasks {
+			continue
+		}
+		first, last = min(first, p.Start), max(last, *p.End)
+		if own := run; p.Kind == record.Script && p.Frozen == nil && strikes(record.Fault{Nodes: p.Nodes}, run) && run.Start <= p.Start && *p.End <= *run.End {
+			own.Nodes, own.Count, own.Start, own.LastStart, own.End = p.Nodes, len(expand(p.Nodes)), p.Start, nil, p.Exit
+			least, _ = owed(played, own, job)
+		}
+	}
+	if played.StartedAgain()[job.ID] {
+		last = max(last, first+job.Limit)
+	}
+	nodes := run.Count
+	if !startedWhole(played, run, job) {
+		for _, option := range job.Pieces[*run.Piece].Options() {
+			nodes = max(nodes, int(max(option.Nodes, option.MaxNodes)))
+		}
+	}
+	return least, float64(nodes) * (1.001*(last-first) + rounding)
+}
+
 // spares reports whether a fault struck only the agents of other nodes than a run's.
 func spares(f record.Fault, run record.Run) bool {
 	return (f.How != "" || f.Who == trace.OneAgent) && !strikes(f, run)
@@ -171,7 +200,7 @@ type trouble struct {
 
 var (
 	harmless = []string{trace.Skew, sim.Drift, sim.CrowdedDisk, sim.Unlink}
-	deadly   = []string{trace.Kill, trace.Wipe, trace.Rollback, sim.PowerCut, sim.ShutDown}
+	deadly   = []string{trace.Kill, trace.Wipe, trace.Rollback, sim.PowerCut, sim.ShutDown, sim.KillWatchdogs}
 )
 
 // troubles takes faults in order of their starts.

@@ -71,6 +71,8 @@ type run struct {
 	// kinds are the kinds of fault that this seed uses.
 	kinds     []string
 	roughness float64
+	// meddled is how much longer the jobs may need, for what their owners have done as their scripts exited.
+	meddled float64
 }
 
 // Run plays one seed. Log may be nil, and changes nothing.
@@ -182,6 +184,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.seed&excludingSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.addExclusions(dice{rand.New(rand.NewPCG(r.seed, 57))})
 	}
+	if r.hasScripts() {
+		r.fitPrologs()
+	}
 	if r.hardStop {
 		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)
 	}
@@ -245,6 +250,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 // play has plan lay the faults that are not in the trace. It then plays, heals and checks.
 func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err error) {
 	options.Seed, options.Ahead, options.OtherUsers = options.Seed+r.timing, r.ahead, users
+	if r.hasScripts() {
+		options.Scripts = r.addScripts
+	}
 	r.sim, err = sim.New(r.site, r.trace, options)
 	if err != nil {
 		return nil, err
@@ -254,6 +262,9 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	plan()
 	if r.hasPrologs() && r.roughness >= oneLoss {
 		r.planAilments(dice{rand.New(rand.NewPCG(r.seed, 43))})
+	}
+	if r.hasScripts() {
+		r.aimAtExits(dice{rand.New(rand.NewPCG(r.seed, 44))})
 	}
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)

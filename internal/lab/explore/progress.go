@@ -30,7 +30,7 @@ const (
 // drain runs a healed site until it is as idle as it was at the start. It allows
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
-	deadline := max(r.sim.Now(), r.windowsEnd, reservedUntil(r.trace.Lines)) + recoveryTime + timeAdded(r.trace.Lines)
+	deadline := max(r.sim.Now(), r.windowsEnd, reservedUntil(r.trace.Lines)) + recoveryTime + timeAdded(r.trace.Lines) + r.meddled
 	if r.losesOneForGood() {
 		deadline += rerunTime
 	}
@@ -156,6 +156,9 @@ func (r *run) checkEnds(played *record.Record) error {
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
 			allowed[line.ID] = append(endsWithNewLimits(line, r.trace.Lines), ownEnd(line))
+		}
+		if line.Kind() == trace.KindJob && r.hasScripts() { // The audit holds these against what the scripts did.
+			allowed[line.ID] = []string{record.Completed, record.Failed, record.Timeout}
 		}
 	}
 	for _, submit := range played.Submits {

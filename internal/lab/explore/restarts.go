@@ -20,9 +20,10 @@ func checkRestarts(played *record.Record) error {
 		for _, run := range runs {
 			var ran, unsure uint32
 			for attempt := uint32(1); attempt < run.Attempt; attempt++ {
-				if slices.ContainsFunc(runs, func(other record.Run) bool { return other.Attempt == attempt }) {
+				started := slices.ContainsFunc(runs, func(other record.Run) bool { return other.Attempt == attempt })
+				if started && !hadNoScript(played, job, attempt) {
 					ran++
-				} else if mayHideRun(played, job, attempt, run.Start) {
+				} else if started || mayHideRun(played, job, attempt, run.Start) {
 					unsure++
 				}
 			}
@@ -35,6 +36,13 @@ func checkRestarts(played *record.Record) error {
 		}
 	}
 	return nil
+}
+
+// hadNoScript reports whether a job has scripts, of which none began in an attempt.
+func hadNoScript(played *record.Record, job record.Submit, attempt uint32) bool {
+	return played.Processes != nil && !slices.ContainsFunc(played.Processes, func(p record.Process) bool {
+		return p.ID == job.ID && p.Attempt == attempt && p.Kind == record.Script && p.Begun != nil
+	})
 }
 
 // mayHideRun reports whether an attempt's start may have been ordered from an agent that

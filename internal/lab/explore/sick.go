@@ -21,12 +21,13 @@ func (r *run) planSickness(d dice) {
 }
 
 // checkMisfires demands that a sick node fails only one launch, unless a fault has hindered its cluster, or an admin may have resumed it.
+// A script may be to blame for its own launch, so that takes other machines to tell.
 func checkMisfires(played *record.Record) error {
 	for i, m := range played.Misfires {
 		hindered := slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
 			return f.Fault != "" && (f.Target == "" || f.Target == m.Cluster) && f.At <= m.Start
 		})
-		if !hindered && len(played.Upkeep) == 0 && slices.ContainsFunc(played.Misfires[:i], func(earlier record.Run) bool { return earlier.Nodes == m.Nodes }) {
+		if !hindered && played.Processes == nil && len(played.Upkeep) == 0 && slices.ContainsFunc(played.Misfires[:i], func(earlier record.Run) bool { return earlier.Nodes == m.Nodes }) {
 			return fmt.Errorf("%s had failed a launch, and was still given %s at %.1f s", m.Nodes, m.ID, m.Start)
 		}
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -40,12 +41,12 @@ func (r *Record) CountedRuns() []Run {
 		completed[final.ID] = final.State == Completed
 	}
 	for key, all := range attempts {
-		excuse(all, pieces[key.id], cancels[key.id], key.number == last[key.id] && completed[key.id])
+		excuse(all, pieces[key.id], cancels[key.id], key.number == last[key.id] && completed[key.id], r.Processes != nil)
 	}
 	return runs
 }
 
-func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool) {
+func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed, scripts bool) {
 	over, done := math.Inf(-1), math.Inf(-1)
 	for _, run := range runs {
 		over = max(over, run.endOr(math.Inf(1)))
@@ -59,6 +60,8 @@ func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool)
 		case run.End != nil && run.Outcome != Completed && slices.ContainsFunc(cancels, cancelled):
 			run.Outcome = Completed
 		case pieces[*run.Piece].Service || wasOutlived(runs, run, pieces):
+		case run.Outcome == Completed && scripts:
+			done = max(done, run.stopped())
 		case run.Outcome == Completed:
 			done = max(done, *run.End)
 		default:
@@ -66,11 +69,21 @@ func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool)
 		}
 	}
 	for _, run := range runs {
-		if pieces[*run.Piece].Service && !math.IsInf(done, -1) && run.endOr(math.Inf(-1)) >= done {
+		after := run.endOr(math.Inf(-1)) >= done
+		if scripts && run.End != nil {
+			after = run.stopped() > done+Simultaneous || completed && run.stopped() >= done-Simultaneous
+		}
+		if pieces[*run.Piece].Service && !math.IsInf(done, -1) && after {
 			run.Outcome = Completed
 		}
 	}
 }
+
+// Simultaneous is how many seconds apart two scripts' ends may be for either to count as the first.
+const Simultaneous = 0.25
+
+// stopped returns when the outcome of a run that has ended was settled.
+func (r *Run) stopped() float64 { return *cmp.Or(r.Told, r.End) }
 
 // wasOutlived reports whether a run was lost by a piece that asked to go on, and then completed.
 func wasOutlived(runs []*Run, lost *Run, pieces []trace.Piece) bool {
