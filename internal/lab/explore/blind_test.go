@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyABlackoutWithHalfTheWallClocksWrongIsBlind(t *testing.T) {
+	t.Parallel()
 	cut := func(group string, at float64) record.Fault {
 		return record.Fault{Fault: sim.PowerCut, Target: group, Who: trace.WholeCluster, At: at, For: 5}
 	}
@@ -38,6 +39,7 @@ func TestOnlyABlackoutWithHalfTheWallClocksWrongIsBlind(t *testing.T) {
 }
 
 func TestABlindSitesPiecesMustShareOneClock(t *testing.T) {
+	t.Parallel()
 	first := record.Run{ID: "w", Attempt: 1, SiteAhead: 10}
 	if err := checkOneClock([]record.Run{first, {ID: "w", Attempt: 1, SiteAhead: 10.2}, {ID: "w", Attempt: 2}, {ID: "j", Attempt: 1}}); err != nil {
 		t.Error(err)

@@ -43,6 +43,7 @@ func (r *bridgedRun) runOne(t *testing.T, c *slurmCluster, change func(*tuttiv1.
 }
 
 func TestAStartOnSlurmOutlastsLongPrologsAFailoverAndASickNode(t *testing.T) {
+	t.Parallel()
 	for _, how := range []slurmsim.Sickness{slurmsim.Fails, slurmsim.Hangs} {
 		r, c := quietBridgedRun(t)
 		c.Prolog, c.Epilog = func() time.Duration { return 140 * time.Second }, func() time.Duration { return 90 * time.Second }
@@ -65,6 +66,7 @@ func TestAStartOnSlurmOutlastsLongPrologsAFailoverAndASickNode(t *testing.T) {
 }
 
 func TestAPrologThatOutgrowsAllGuessesCostsFewStarts(t *testing.T) {
+	t.Parallel()
 	r, c := quietBridgedRun(t)
 	c.Prolog = func() time.Duration { return 15 * time.Minute }
 	for _, attempts := range []uint32{2, 1} {
@@ -75,6 +77,7 @@ func TestAPrologThatOutgrowsAllGuessesCostsFewStarts(t *testing.T) {
 }
 
 func TestAStageInOnSlurmEndsBeforeTheStartOrFailsItsWorkflow(t *testing.T) {
+	t.Parallel()
 	r, c := quietBridgedRun(t)
 	stage := func(spec *tuttiv1.JobSpec) { spec.Pieces[1].PrepareLimit = 600 }
 	job, notice := r.runOne(t, c, stage)
@@ -98,6 +101,7 @@ func TestAStageInOnSlurmEndsBeforeTheStartOrFailsItsWorkflow(t *testing.T) {
 
 // A new leader has yet to hear from a pilot that has long been at its gate. That is no prolog that hangs, or that was slow.
 func TestAFailoverAtTheGateCostsNoStartAndTeachesNothing(t *testing.T) {
+	t.Parallel()
 	r, c := quietBridgedRun(t)
 	c.Prolog = func() time.Duration { return 140 * time.Second }
 	var usual float64
@@ -116,6 +120,7 @@ func TestAFailoverAtTheGateCostsNoStartAndTeachesNothing(t *testing.T) {
 }
 
 func TestAPrologThatHangsOnANewSiteLengthensOnlyTheNextLead(t *testing.T) {
+	t.Parallel()
 	r, c := quietBridgedRun(t)
 	c.Prolog = func() time.Duration { return 20 * time.Second }
 	c.Sicken(1, slurmsim.Hangs, 24*time.Hour)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestSeedsWithSlurmAmongPartnersAndUrgentWorkflows(t *testing.T) {
+	t.Parallel()
 	Many(t.Context(), BridgedSeeds|facilitySeeds|urgentSeeds, 12, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
@@ -53,6 +54,7 @@ func (r *bridgedRun) fill(c *slurmCluster, sizes ...int) *[]int {
 }
 
 func TestAnUrgentPieceOnSlurmPassesTheQueueAndLosesTheLeastWork(t *testing.T) {
+	t.Parallel()
 	for _, bits := range []uint64{0, facilitySeeds} {
 		r, c := quietWith(t, urgentSeeds|bits)
 		c.Grow(40)
@@ -65,6 +67,7 @@ func TestAnUrgentPieceOnSlurmPassesTheQueueAndLosesTheLeastWork(t *testing.T) {
 }
 
 func TestAnUrgentPieceOnSlurmWaitsOutAnExemption(t *testing.T) {
+	t.Parallel()
 	r, c := quietWith(t, urgentSeeds)
 	c.ExemptTime = 5 * time.Minute
 	r.fill(c, 3)
@@ -74,6 +77,7 @@ func TestAnUrgentPieceOnSlurmWaitsOutAnExemption(t *testing.T) {
 }
 
 func TestACancelAfterSlurmHasPreemptedGivesNoRightBack(t *testing.T) {
+	t.Parallel()
 	for lag, evicts := range map[float64]bool{3: false, 15: true} {
 		r, c := quietWith(t, urgentSeeds)
 		c.Grow(40)
@@ -96,6 +100,7 @@ func TestACancelAfterSlurmHasPreemptedGivesNoRightBack(t *testing.T) {
 }
 
 func TestADeadlineOnSlurmIsKeptOrFailsItsWorkflowBeforeAnyoneIsStopped(t *testing.T) {
+	t.Parallel()
 	for left, want := range map[float64]tuttiv1.State{100: tuttiv1.State_STATE_FAILED, 300: tuttiv1.State_STATE_COMPLETED} {
 		r, c := quietWith(t, urgentSeeds)
 		told := r.fill(c, 3)
@@ -110,6 +115,7 @@ func TestADeadlineOnSlurmIsKeptOrFailsItsWorkflowBeforeAnyoneIsStopped(t *testin
 }
 
 func TestAGuestOnSlurmKeepsItsStartWhileItsHomesClockDrifts(t *testing.T) {
+	t.Parallel()
 	for _, by := range []float64{20, -20} {
 		r, c := quietWith(t, facilitySeeds)
 		r.sim.At(2, func() {
@@ -127,6 +133,7 @@ func TestAGuestOnSlurmKeepsItsStartWhileItsHomesClockDrifts(t *testing.T) {
 }
 
 func TestAGuestLeavesSlurmWithin30sOfLosingItsHome(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []float64{1, 4, 20} {
 		r, c := quietWith(t, facilitySeeds)
 		spec := &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 60, FixedStart: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 3}}}
@@ -143,6 +150,7 @@ func TestAGuestLeavesSlurmWithin30sOfLosingItsHome(t *testing.T) {
 }
 
 func TestAWorkflowOnSlurmExpiresAndIsStillBilled(t *testing.T) {
+	t.Parallel()
 	r, c := quietWith(t, facilitySeeds, "[policy]\nkeep = '1m'\n")
 	job, _ := r.runOne(t, c, nil)
 	r.sim.RunUntil(r.sim.Now() + 300)
@@ -162,6 +170,7 @@ func TestAWorkflowOnSlurmExpiresAndIsStillBilled(t *testing.T) {
 }
 
 func TestASlurmClusterRefusesWhatItCannotDoWithAReason(t *testing.T) {
+	t.Parallel()
 	r, c := quietWith(t, urgentSeeds|facilitySeeds, "[[account]]\nname = 'small'\nopen = true\nmax_job_nodes = 1\n")
 	for _, test := range []struct {
 		want, cluster string
@@ -191,6 +200,7 @@ func TestASlurmClusterRefusesWhatItCannotDoWithAReason(t *testing.T) {
 }
 
 func TestAServiceOnSlurmWhoseNodeDiedBeforeTheWorkEndedCompletesNothing(t *testing.T) {
+	t.Parallel()
 	r, c := quietWith(t, 0)
 	r.sim.On(sim.Started, func(sim.Sighting) { r.clock.After(20*time.Second, func() { c.Fail(0, 100*time.Second, time.Hour) }) })
 	spec := &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 600, Runtime: new(50.0), Pieces: []*tuttiv1.Piece{

@@ -11,6 +11,7 @@ import (
 )
 
 func TestALowerJobOfItsOwnersCostsNoWorkflowItsStart(t *testing.T) {
+	t.Parallel()
 	r, c := quietBridgedRun(t)
 	c.MaxJobs = 1
 	r.sim.At(r.sim.Now()+60, func() {

@@ -16,6 +16,7 @@ import (
 )
 
 func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	aimed := map[sim.Step]int{}
 	Many(t.Context(), BridgedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -33,6 +34,7 @@ func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
 }
 
 func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{2026, 2057, 2764, 10002, 10033, 20005, 20214, 30775, 911041, 7000547, 7001057, 7002376, 7002408, 7006593, 7007066, 7002606, 7005329, 7006934} {
 		r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(BridgedSeeds|seed, 1))}, aimed: map[sim.Step]int{}, plain: true}
 		if err := r.play(BridgedSeeds|seed, nil); err != nil {
@@ -42,6 +44,7 @@ func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
 }
 
 func TestAPieceWhoseFirstNodeDiesFreesItsOthersThoughTheBridgeIsDown(t *testing.T) {
+	t.Parallel()
 	for step, within := range map[sim.Step]float64{sim.Ready: 30, sim.Started: 130} {
 		r, c := quietBridgedRun(t)
 		pieces := []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 4}}
@@ -77,6 +80,7 @@ func quietBridgedRun(t *testing.T) (*bridgedRun, *slurmCluster) {
 }
 
 func TestManyFixedStartsOnDifferentKindsOfSlurmsNodesAllGetTheirFirstRoom(t *testing.T) {
+	t.Parallel()
 	const kinds = 16
 	r, _ := quietBridgedRun(t)
 	pair := r.slurms[len(r.slurms)-2:]

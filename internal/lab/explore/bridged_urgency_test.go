@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFaultAfterSlurmHasPreemptedCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	outage := func(line trace.Line) func(*bridgedRun, *slurmCluster) {
 		return func(r *bridgedRun, _ *slurmCluster) { r.sim.Inject(&line) }
 	}

@@ -8,12 +8,14 @@ import (
 )
 
 func TestAWorkflowInItsGraceForARequeueCountsInFullOnlyOnce(t *testing.T) {
+	t.Parallel()
 	if err := Run(70437463658499, nil).Err; err != nil {
 		t.Error(err)
 	}
 }
 
 func TestFixedSeedsWithCampaignsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var requeues, limits int
 	Many(t.Context(), campaignSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -34,6 +36,7 @@ func TestFixedSeedsWithCampaignsKeepEveryPromise(t *testing.T) {
 }
 
 func TestAPartialStartIsChargedForItsGraceUpToAPowerCut(t *testing.T) {
+	t.Parallel()
 	if err := Run(4573968372542849, nil).Err; err != nil {
 		t.Error(err)
 	}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFixedSeedsWithChainsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var singletons, followers, changes int
 	Many(t.Context(), chainSeeds+gatedSeeds-20, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	aimed, faults := map[sim.Step]int{}, map[string]int{}
 	Many(t.Context(), 1, 120, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -39,6 +40,7 @@ func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var tasks, dependents, updates int
 	Many(t.Context(), gatedSeeds, 60, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -56,6 +58,7 @@ func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithBookingsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var refused, regained int
 	Many(t.Context(), bookingSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -77,6 +80,7 @@ func TestFixedSeedsWithBookingsKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithLostLinksKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	severed := 0
 	Many(t.Context(), severedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -95,6 +99,7 @@ func TestFixedSeedsWithLostLinksKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithUnsavedAgreementsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	severed := 0
 	Many(t.Context(), unsavedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -109,6 +114,7 @@ func TestFixedSeedsWithUnsavedAgreementsKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var changes, overlaps, broken int
 	Many(t.Context(), upkeepSeeds+gatedSeeds-30, 60, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -126,6 +132,7 @@ func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithLostMachinesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	silences := map[string]bool{}
 	Many(t.Context(), machineSeeds, 16, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -142,6 +149,7 @@ func TestFixedSeedsWithLostMachinesKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsThatOutlastAFenceKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	frozen := false
 	Many(t.Context(), fenceSeeds, 4, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -156,6 +164,7 @@ func TestFixedSeedsThatOutlastAFenceKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithPrologsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	for first, count := range map[uint64]uint64{1: 40, gatedSeeds: 10, upkeepSeeds: 10, upkeepSeeds + 28: 10, choiceSeeds: 16, sickSeeds: 20, bookingSeeds: 20} {
 		Many(t.Context(), prologSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
 			if result.Err != nil {
@@ -166,6 +175,7 @@ func TestFixedSeedsWithPrologsKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	Many(t.Context(), queueSeeds, queueCount, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
@@ -174,6 +184,7 @@ func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithChoicesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	elsewhere := 0
 	for first, count := range map[uint64]uint64{1: 24, gatedSeeds: 16, machineSeeds: 4, queueSeeds: queueCount, 5332: 1} {
 		Many(t.Context(), choiceSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
@@ -196,6 +207,7 @@ func TestFixedSeedsWithChoicesKeepEveryPromise(t *testing.T) {
 }
 
 func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		seed += seed / 8 * gatedSeeds
 		var records [2]bytes.Buffer

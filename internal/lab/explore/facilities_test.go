@@ -7,6 +7,7 @@ import (
 )
 
 func TestFixedSeedsWithFacilitiesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	abroad := 0
 	for first, count := range map[uint64]uint64{0: 24, gatedSeeds + upkeepSeeds: 12, choiceSeeds: 12} {
 		Many(t.Context(), facilitySeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
@@ -29,6 +30,7 @@ func TestFixedSeedsWithFacilitiesKeepEveryPromise(t *testing.T) {
 }
 
 func TestAGuestThatCompletesBesideADeadMachineIsChargedAtItsHost(t *testing.T) {
+	t.Parallel()
 	if err := Run(10995116278831, nil).Err; err != nil {
 		t.Error(err)
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestFocusedSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var reruns, displaced int
 	Many(t.Context(), focusedSeeds, 300, runtime.GOMAXPROCS(0), func(result Result) {
 		switch {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnlyAnOrdinaryJobsLeasesMayEndFarApart(t *testing.T) {
+	t.Parallel()
 	piece := trace.Piece{Cluster: "ash", Nodes: 2, Or: []trace.Piece{{Cluster: "beech", Nodes: 2}}}
 	for name, job := range map[string]record.Submit{
 		"ordinary": {Pieces: []trace.Piece{piece}},

@@ -7,6 +7,7 @@ import (
 )
 
 func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var played []uint64
 	Each(t.Context(), Mixed(InARow(1, 81)), runtime.GOMAXPROCS(0), func(result Result) {
 		if played = append(played, result.Seed); result.Err != nil {
@@ -23,6 +24,7 @@ func TestSeedsWithMixedFeaturesKeepEveryPromise(t *testing.T) {
 }
 
 func TestSoundRunsRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
 	for name, seed := range map[string]uint64{
 		"a node's silence is carried on by a wider one":         156500224558081537,
 		"a cluster has heard of an end that its parent forgets": 163536961469224246,

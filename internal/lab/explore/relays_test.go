@@ -8,6 +8,7 @@ import (
 )
 
 func TestFixedSeedsWithRelaysKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	aimed := map[sim.Step]int{}
 	Many(t.Context(), relaySeeds, 32, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestServiceSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var begun, cancelled int
 	Many(t.Context(), serviceSeeds, 64, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
@@ -31,6 +32,7 @@ func TestServiceSeedsKeepEveryPromise(t *testing.T) {
 }
 
 func TestServiceSeedsKeepEveryPromiseThroughBridges(t *testing.T) {
+	t.Parallel()
 	Many(t.Context(), BridgedSeeds|serviceSeeds, 16, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
@@ -40,6 +42,7 @@ func TestServiceSeedsKeepEveryPromiseThroughBridges(t *testing.T) {
 
 // These have services that are never replaced or are cancelled, replacements that wait, and work that outlives a node.
 func TestServicesAreJudgedBesideLostNodes(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{245, 304, 343, 569, 11, 31, 215} {
 		if result := Run(serviceSeeds|outlivingSeeds|seed, nil); result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)

@@ -21,6 +21,7 @@ var smallestSlices = []bug{
 }
 
 func TestPromisesHoldInTheSmallestSlices(t *testing.T) {
+	t.Parallel()
 	if out, err := exec.Command(build(t, smallestSlices...), "explore", "--seeds", "5000").Output(); err != nil {
 		t.Errorf("%v:\n%s", err, out)
 	}

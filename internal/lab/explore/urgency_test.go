@@ -8,6 +8,7 @@ import (
 )
 
 func TestFixedSeedsWithUrgentJobsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	wantPreemptions(t, urgentSeeds, 30)
 	wantPreemptions(t, evictionSeeds, 8)
 }
@@ -31,6 +32,7 @@ func wantPreemptions(t *testing.T, first, seeds uint64) {
 }
 
 func TestAVictimWhoseOnlyNodeIsDownUntilItsLimitIsRequeued(t *testing.T) {
+	t.Parallel()
 	if err := Run(16897294699855880, nil).Err; err != nil {
 		t.Error(err)
 	}
