@@ -5,12 +5,12 @@ package e2e
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 // flood says if Slurm has more jobs than one workflow calls for.
@@ -47,7 +47,7 @@ func TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent(t *testin
 	s.awaitFate(id)
 	s.touch("enough")
 	s.read("done")
-	time.Sleep(5 * time.Second)
+	s.eventually("its receipt", func() bool { return must(filepath.Glob(s.work+"/.tutti-*-completed-????????????????"))(t) != nil })
 	dead := exec.Command(s.work+"/tutti", "dead", "ash1")
 	dead.Env = []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
 	check(t, dead.Run())
@@ -58,11 +58,9 @@ func TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent(t *testin
 		if job.Ended == 0 {
 			t.Skip("the bridge was too slow to see the pilot fall silent, and so held the workflow")
 		}
-		var wrong error
-		if job.Attempt > 1 {
-			wrong = fmt.Errorf("it completed at attempt %d", job.Attempt)
+		if runs := s.read("runs-0"); job.Summary.State != tuttiv1.State_STATE_COMPLETED || runs != "ran" {
+			t.Errorf("its script said %q, and it is %v", runs, job.Summary)
 		}
-		knownbug.Expect(t, "E1", wrong)
 	})
 }
 

@@ -38,8 +38,6 @@ type book struct {
 	spared map[uint64]spare
 	// hearing tells the bridge's own outages from its pilots' silences.
 	hearing hearing
-	// machine is nil in a simulation.
-	machine Machine
 }
 
 func (b *book) start() {

@@ -47,6 +47,8 @@ type shared struct {
 	timers  timers.Queue
 	link    *uplink.Link
 	state   rows.BridgeState
+	// machine is nil in a simulation.
+	machine Machine
 	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time

@@ -74,17 +74,6 @@ func (p *piece) note() {
 	}
 }
 
-// readReceipt takes the ending from the pilot's receipt, if it has left one.
-func (p *piece) readReceipt() {
-	if j := p.hold.ownJob(p.receiptKey()); j != nil && j.Receipt != nil && p.row.Ending == nil {
-		offset := core.Time(0).Sub(p.hold.start())
-		p.noteStart(j.Receipt.Share, offset)
-		p.noteReadiness(j.Receipt.Share, offset)
-		p.noteEnd(j.Receipt, offset)
-		p.hold.save()
-	}
-}
-
 // noteStart and noteEnd take a share whose times are ahead of site time by an offset.
 func (p *piece) noteStart(share *wire.ShareState, offset time.Duration) {
 	if status := p.row.Status; share.GetRan() && status.Started == 0 {

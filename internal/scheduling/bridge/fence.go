@@ -36,12 +36,12 @@ type sightings struct {
 	// listed is when Slurm last had the job, and doubted when each node was last out of service or had tasks.
 	listed  core.Time
 	doubted map[string]core.Time
-	// emptied has the nodes whose guards have said so.
-	emptied map[string]bool
+	// emptied has the nodes whose guards have said so, and dead those of which an admin has.
+	emptied, dead map[string]bool
 }
 
 func newSightings(now core.Time) sightings {
-	return sightings{listed: now, doubted: map[string]core.Time{}, emptied: map[string]bool{}}
+	return sightings{listed: now, doubted: map[string]core.Time{}, emptied: map[string]bool{}, dead: map[string]bool{}}
 }
 
 // noteListed follows each scan.
@@ -105,12 +105,17 @@ func (p *piece) fence(first bool) {
 func (p *piece) hear(isEmpty func(name string) bool) {
 	status := p.row.Status
 	unheard := slices.DeleteFunc(namesIn(status.Unheard), isEmpty)
-	status.Unheard, status.Fence = hostlist.Compress(unheard), min(status.Fence, int64(p.surelyStopped(unheard)))
-	if p.hold.env.Now() < core.Time(status.Fence) {
-		return
-	}
-	if status.Fence = 0; !slices.ContainsFunc(unheard, p.mayRunScript) {
-		status.Unheard = ""
+	now, mayRun := int64(p.hold.env.Now()), slices.ContainsFunc(unheard, p.mayRunScript)
+	fence := min(status.Fence, int64(p.surelyStopped(unheard)))
+	switch {
+	case status.Fence != 0 && (fence <= now || !mayRun) && p.owesLook():
+		p.look.due, status.Fence = true, min(status.Fence, max(fence, now))
+	case now < fence:
+		status.Unheard, status.Fence = hostlist.Compress(unheard), fence
+	case mayRun:
+		status.Unheard, status.Fence = hostlist.Compress(unheard), 0
+	default:
+		status.Unheard, status.Fence = "", 0
 	}
 }
 
@@ -119,7 +124,8 @@ func (p *piece) isEmpty(name string) bool {
 	if h.fresh() && h.view.isOut(name) {
 		p.doubted[name] = h.env.Now()
 	}
-	return p.emptied[name] && !p.mayRunScript(name) || h.fresh() && p.gone() && h.view.at >= max(p.listed, p.doubted[name]).Add(goneAfter)
+	return p.dead[name] || p.emptied[name] && !p.mayRunScript(name) ||
+		h.fresh() && p.gone() && h.view.at >= max(p.listed, p.doubted[name]).Add(goneAfter)
 }
 
 // mayRunScript reports whether a node may be the first of a pilot that had go, and has neither told of its end nor exited.
@@ -165,9 +171,10 @@ func (b *book) awaitWord(p *piece) {
 			status.Unheard = ""
 		}
 	}
-	if p.hear(p.isEmpty); status.Fence != 0 {
-		b.wakeAt(h, core.Time(status.Fence))
+	if p.hear(p.isEmpty); p.look.due && !p.look.begun {
+		b.lookInFolder(p)
 	}
+	b.reached(h, core.Time(status.Fence))
 	if status.Unheard != unheard || status.Fence != fence {
 		h.save()
 	}
@@ -196,7 +203,10 @@ func (b *book) declareDead(list string) error {
 	}
 	for _, p := range slices.Concat(inOrder(b.pilots), inOrder(b.abandoned)) {
 		if p.row.Status.Unheard != "" {
-			p.hear(func(name string) bool { return slices.Contains(names, name) })
+			for _, name := range names {
+				p.dead[name] = true
+			}
+			p.hear(p.isEmpty)
 			p.hold.save()
 			b.wake(p.hold)
 		}

@@ -150,3 +150,40 @@ func TestPartnersAreStoppedWhileSlurmClearsUpAfterAPilotThatWasKilled(t *testing
 		}
 	}
 }
+
+// A sharedFolder is a Machine that finds one receipt, or none.
+type sharedFolder struct {
+	Machine
+	end *wire.ShareState
+}
+
+func (m *sharedFolder) FindReceipt(*wire.Receipt) *wire.ShareState { return m.end }
+
+func TestNoFenceOfAnUnheardScriptIsLiftedBeforeALookForItsReceipt(t *testing.T) {
+	for story, lift := range map[string]func(*flown){
+		"its node's return": func(f *flown) { f.slurm.state.Nodes[0].Down = false },
+		"an admin's word":   func(f *flown) { coretest.Call(f.Bridge, "", &tuttiv1.DrainRequest{Nodes: "n0", Dead: true}) },
+		"its fence":         func(*flown) {},
+	} {
+		for _, want := range []wire.Outcome{completed, nodeFailure} {
+			f, folder := started(t), &sharedFolder{}
+			f.UseMachine(folder)
+			f.book.find(1000, 1).row.Tasks[0].Script = &tuttiv1.Script{Text: "true"}
+			f.loseFirstNode()
+			f.pass(12)
+			if want == completed {
+				folder.end = &wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: completed, Ended: int64(20 * time.Second)}
+			}
+			lift(f)
+			f.pass(60)
+			for _, m := range f.heard {
+				if runs := m.GetReport().GetPieces(); runs != nil && runs[0].Ended != 0 && runs[0].Fence == 0 && runs[0].Outcome != want {
+					t.Fatalf("after %s the parent heard %v, want %v", story, runs[0], want)
+				}
+			}
+			if f.piece().Fence != 0 {
+				t.Errorf("after %s the piece is %v", story, f.piece())
+			}
+		}
+	}
+}

@@ -46,6 +46,7 @@ type piece struct {
 	// seen is since when its job is known to have been running, or zero.
 	seen core.Time
 	sightings
+	look look
 	// abandoned marks one that is kept only for its stage-in's fence. It has no index.
 	abandoned bool
 	// unready is when it was last seen on its way to the gate, and timed is set once it has been there.

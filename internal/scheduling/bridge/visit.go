@@ -8,10 +8,12 @@ type Machine interface {
 	Lacks(*wire.Visit) bool
 	// StandIn serves files, or tells a far piece that its partner has gone. It does not wait.
 	StandIn(*wire.Visit)
+	// FindReceipt returns the end in a receipt in a script's working folder, or nil. It may block.
+	FindReceipt(blank *wire.Receipt) *wire.ShareState
 }
 
 // UseMachine gives the bridge one.
-func (b *Bridge) UseMachine(m Machine) { b.book.machine = m }
+func (b *Bridge) UseMachine(m Machine) { b.machine = m }
 
 // Visit gives a visit to the piece's pilot, unless the bridge's machine will do.
 func (b *book) Visit(m *wire.Visit) {

@@ -33,8 +33,11 @@ type flight struct {
 	deafUntil core.Time
 	// deliversUntil is set once a script that may have tunnels has completed.
 	deliversUntil core.Time
-	// ended is set once its share has.
-	ended bool
+	// incarnation is the pilot's, and ended is set once its share has.
+	incarnation uint64
+	ended       bool
+	// left, unless it is nil, will have what removes the receipt in the script's working folder.
+	left chan func()
 	// events carries work for the loop from other goroutines.
 	events chan func()
 }
@@ -64,6 +67,7 @@ func fly(dir string) (int, error) {
 	err = f.prepare(dir)
 	if f.scripts != nil {
 		f.scripts.UseBoards(f.boards)
+		defer f.removeFromFolder()
 		defer f.deliverLastWords()
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
@@ -158,12 +162,13 @@ func (f *flight) Random() uint64 {
 }
 
 func (f *flight) Call(call *wire.PilotCall) {
-	f.ended = call.Share.GetPhase() == wire.ShareState_PHASE_ENDED
+	f.incarnation, f.ended = call.Incarnation, call.Share.GetPhase() == wire.ShareState_PHASE_ENDED
 	call.Delivering = f.isDelivering(call.Share)
 	f.phone.call(call)
 }
 
 func (f *flight) File(receipt *wire.PilotReceipt) {
+	f.leaveInFolder(receipt)
 	go func() {
 		result := fileReceipt(f.ticket, receipt)
 		f.post(func() { f.pilot.Filed(result) })

@@ -11,9 +11,12 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/pilot"
+	"tutti/internal/scripts/watchdog"
 )
 
 // command returns one of Slurm's, without the job's own variables, which would change what it does.
@@ -82,6 +85,30 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 		return pilot.Refused
 	}
 	return pilot.NoAnswer
+}
+
+// leaveInFolder leaves word of an exit with 0 in the script's working folder too, in case this node is cut off
+// from Slurm. One that the pilot has reason to doubt is a loss there, for which the workflow is held.
+func (f *flight) leaveInFolder(receipt *wire.PilotReceipt) {
+	end, found := proto.CloneOf(receipt.Share), receipt.Findings
+	completed := end.Outcome == wire.Outcome_OUTCOME_COMPLETED && !end.Killed
+	if f.left != nil || f.scripts == nil || f.scripts.order == nil || !completed && !found.GetExitedWithZero() {
+		return
+	}
+	if found.GetBasis() != wire.Basis_BASIS_UNSPECIFIED {
+		end.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
+	}
+	task := f.scripts.order.Task
+	word := agent.BlankReceipt(f.incarnation, f.ticket.Job, task, task.Script)
+	word.Exit, f.left = end, make(chan func(), 1)
+	go func() { f.left <- watchdog.LeaveReceipt(word) }()
+}
+
+// removeFromFolder is for a pilot that is about to exit, which it does only once the bridge or Slurm has answered.
+func (f *flight) removeFromFolder() {
+	if f.left != nil {
+		(<-f.left)()
+	}
 }
 
 func controllerIsUp(commands string) bool {

@@ -124,6 +124,12 @@ func (s *Scripts) FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareSt
 	})
 }
 
+// LeaveReceipt is for a pilot, which alone knows whether its script's end has been told. It returns what takes the receipt back.
+func LeaveReceipt(receipt *wire.Receipt) (remove func()) {
+	_ = askClerk(leaveWord, receipt, &wire.ShareState{})                    // The folder may have gone, or be full.
+	return func() { _ = askClerk(removeWord, receipt, &wire.ShareState{}) } // One that stays does no harm.
+}
+
 // forget removes a folder, and its receipt. The spec goes first, so that a clerk who has yet to leave that takes it back.
 func (f folder) forget() error {
 	specErr, receipt := os.Remove(f.path(specFile)), &wire.Receipt{}

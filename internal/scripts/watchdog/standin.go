@@ -20,6 +20,15 @@ func isMissing(path string) bool {
 // Lacks implements bridge.Machine.
 func (*Host) Lacks(visit *wire.Visit) bool { return slices.ContainsFunc(visit.Files, isMissing) }
 
+// FindReceipt implements bridge.Machine.
+func (*Host) FindReceipt(blank *wire.Receipt) *wire.ShareState {
+	end := &wire.ShareState{}
+	if askClerk(findWord, blank, end) != nil {
+		return nil
+	}
+	return end
+}
+
 // StandIn implements bridge.Machine.
 func (h *Host) StandIn(visit *wire.Visit) {
 	go func() {
