@@ -3,11 +3,14 @@
 package e2e
 
 import (
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 )
 
 // stubbornModel is a step that ignores SIGTERM below a shell that does not. A later attempt notes whether any of it is alive.
@@ -81,4 +84,36 @@ func TestBridgeStartsNoScriptBesideAStageInOnANodeThatIsCutOff(t *testing.T) {
 	if s.read("alive") != "0" {
 		t.Error("the first stage-in was alive")
 	}
+}
+
+func TestBridgeEndsTheJobThatAnSrunHasAllocatedForItself(t *testing.T) {
+	t.Parallel()
+	const ownJob = `env -i PATH=$PATH SLURM_CONF=$SLURM_CONF srun --job-name=own sh -c 'echo $$ > task; exec sleep 600'`
+	for name, script := range map[string]string{"a script's": ownJob, "a task's": "cat > driver <<'END'\n" + ownJob + "\nEND\nsrun -N1 -n1 sh driver"} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true)
+			id := s.submit(s.workflow("trap : TERM\n"+script+" &\nuntil wait; do :; done", "true")).Id
+			task := pids{s.read("task")}
+			must(s.client.Cancel(s.ctx, id))(t)
+			s.deathOf(task)
+			s.eventually("the end of its job", func() bool { return s.slurm(ash, "squeue", "--noheader", "--name=own") == "" })
+		})
+	}
+}
+
+func TestBridgeRunsOnceAPieceThatIsSignalledWhileItsPilotIsPaused(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow(counted+`echo $$ > script; echo $SLURM_JOB_ID > job
+srun -N1 -n1 --relative=1 sh -c 'trap "" TERM; echo > up; until [ -e enough ]; do sleep 0.1; done'`, counted)).Id
+	s.read("up")
+	time.Sleep(15 * time.Second) // The lease comes to outlast the pause.
+	pilot := s.parentOf(s.parentOf(must(strconv.Atoi(s.read("script")))(s)))
+	check(t, syscall.Kill(pilot, syscall.SIGSTOP))
+	s.slurm(ash, "scancel", "--signal=TERM", s.read("job"))
+	time.Sleep(3 * core.KillGrace)
+	check(t, syscall.Kill(pilot, syscall.SIGCONT))
+	s.await(id, "word of it", inState(tuttiv1.State_STATE_RUNNING))
+	s.touch("enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
 }

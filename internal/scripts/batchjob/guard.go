@@ -1,6 +1,7 @@
 package batchjob
 
 import (
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -107,9 +108,9 @@ func (g *guard) watch() {
 				g.obey(word, number)
 				continue
 			}
-			// The pilot may have died with the shell that would clean up after it.
+			// The pilot may have died with the shell that would clean up after it. Slurm may kill this guard in the script's grace.
 			if g.ordered = open; !open && os.Getenv("SLURM_NODEID") == "0" && pilotIsGone(g.dir) {
-				_ = clean(g.dir) // The tasks must go all the same.
+				_ = errors.Join(g.tasks.killAll(), clean(g.dir)) // The node is swept again all the same.
 			}
 			return
 		}

@@ -185,6 +185,8 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		// Slurm signals every guard of a job that it has ended, but this node's may have swept by then, and said nothing.
 		if s.ended {
 			s.loss = endedBySlurm
+		} else if !s.answered {
+			return true // So that signal explains nothing, unless Slurm has said that the job runs on.
 		}
 	case silent != "" && (silent == g.deserter || now >= max(lastWord.Add(time.Duration(s.ticket.NodeTimeout)), s.awake.Add(quietTime))):
 		s.loss = fmt.Sprintf("its node %s fell silent", silent)

@@ -24,9 +24,9 @@ func TestAGuardLeavesOnceItsStepsDaemonHasDied(t *testing.T) {
 	}
 }
 
-func TestOneGuardsSignalIsAShutdownOnlyIfSlurmHasNotEndedTheJob(t *testing.T) {
+func TestOneGuardsSignalIsAShutdownOnlyIfSlurmSaysThatTheJobRunsOn(t *testing.T) {
 	t.Setenv("SLURMD_NODENAME", "ash1")
-	for state, shutDown := range map[string]bool{"RUNNING": true, "COMPLETING": false} {
+	for state, shutDown := range map[string]bool{"RUNNING": true, "COMPLETING": false, "": false} {
 		commands, events := t.TempDir(), make(chan func(), 1)
 		if err := os.WriteFile(filepath.Join(commands, "squeue"), []byte("#!/bin/sh\necho '"+state+"|N/A|ash[1-2]|'\n"), 0o700); err != nil {
 			t.Fatal(err)

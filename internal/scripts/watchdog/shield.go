@@ -50,11 +50,19 @@ func srunsWithSteps(parentsFirst []stat, before core.Time) (found []identity) {
 		}
 		sruns[p.pid] = p
 		parent, below := sruns[p.parent]
-		for has := below && BeganBefore(parent.pid, before) && bytes.Equal(words(p), words(parent)); has; p, has = sruns[p.parent] {
+		for has := below && BeganBefore(parent.pid, before) && !hasOwnJob(parent.pid, words(parent)) && bytes.Equal(words(p), words(parent)); has; p, has = sruns[p.parent] {
 			found = append(found, p.identity())
 		}
 	}
 	return found
+}
+
+// hasOwnJob reports whether an srun was started outside any job, and so has asked for one. No guard would signal its tasks,
+// and only SIGTERM has it end that job.
+func hasOwnJob(pid int, words []byte) bool {
+	env, err := os.ReadFile(fmt.Sprint("/proc/", pid, "/environ"))
+	has := func(name string) bool { return bytes.Contains(append([]byte{0}, env...), []byte("\x00"+name+"=")) }
+	return err == nil && !has("SLURM_JOB_ID") && !has("SLURM_JOBID") && !bytes.Contains(words, []byte("\x00--jobid"))
 }
 
 // SrunsAmong returns those of some processes, given oldest first, that belong to an srun with a step.
