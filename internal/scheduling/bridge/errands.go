@@ -78,7 +78,7 @@ func (c *clerk) pulseEnd() core.Time {
 
 // pulseDue is true at once when the lease no longer cuts the pulse short.
 func (c *clerk) pulseDue() bool {
-	return c.env.Now() >= c.pulsed.Add(pulsePeriod) || c.pulseEnd() >= c.pulsedUntil.Add(pulsePeriod)
+	return c.env.Now() >= c.pulsed.Add(pulseBeat) || c.pulseEnd() >= c.pulsedUntil.Add(pulsePeriod)
 }
 
 func (c *clerk) pulse() errand {

@@ -10,8 +10,9 @@ import (
 const (
 	saveTime = pilot.SaveTime
 	// pulseLife is how long holds outlast the bridge, before Slurm's side begins to remove
-	// them, and pulsePeriod how often that is put off.
+	// them. That is put off each pulseBeat, or each pulsePeriod if Slurm is slow. A guard that has lost its pilot watches for it.
 	pulseLife   = 18 * time.Second
+	pulseBeat   = 2 * time.Second
 	pulsePeriod = 4 * time.Second
 
 	// tail is how long after its limit a piece may still be running.

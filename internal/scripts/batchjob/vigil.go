@@ -30,7 +30,7 @@ const (
 	stillGaps = 5
 	pulseGap  = stillTime / stillGaps
 	// The bridge is rung ringGaps before a verdict. Its answer excuses a pulse that is on show only so often, since it may be cut off from Slurm.
-	ringGaps, mostExcuses = 2, 2
+	ringGaps, mostExcuses = 3, 4
 )
 
 // namePrefix matches the beginning of the names of all that one bridge makes.
