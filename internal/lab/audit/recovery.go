@@ -68,11 +68,19 @@ func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 			continue
 		}
 		for _, run := range a.own() {
-			if j.onNodeLoss(run) == "" && o.from < endOf(run)-record.MergeWithin.Seconds() && o.strikes(run) && stop(run, o.from, "had a node fall silent") {
+			if j.onNodeLoss(run) == "" && o.from < endOf(run)-record.MergeWithin.Seconds() && o.strikes(run) &&
+				!j.givesUp(run, a.lastStart, o.from+h.nodeTimeout) && stop(run, o.from, "had a node fall silent") {
 				return
 			}
 		}
 	}
+}
+
+// givesUp reports whether a run's piece may have been cancelled between two times. The rest of its attempt then runs on without it.
+func (j *job) givesUp(run *record.Run, from, until float64) bool {
+	return slices.ContainsFunc(j.pieceCancels, func(c *record.Cancel) bool {
+		return sameIndex(c.Piece, run.Piece) && from < or(c.Sent, c.Due) && or(c.Sent, c.Due) < until
+	})
 }
 
 // mayBeGivenUp reports whether any of an attempt's nodes may have been silent for the node timeout by some time.

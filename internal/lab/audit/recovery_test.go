@@ -74,6 +74,30 @@ func TestWhatASilentMachineMayCost(t *testing.T) {
 	}
 }
 
+func TestPartnersRunOnOnlyIfTheSilentPieceWasCancelledInTime(t *testing.T) {
+	for story, c := range map[string]struct {
+		piece  int
+		at     float64
+		answer string
+		blamed bool
+	}{
+		"its cancel":              {0, 310, record.OK, false},
+		"a cancel that's refused": {0, 310, record.Refused, true},
+		"a cancel that is late":   {0, 460, record.OK, true},
+		"one before its start":    {0, -1, record.OK, true},
+		"the partner's cancel":    {1, 310, record.Unknown, true},
+	} {
+		d := struckAt300(trace.Isolate, 200)
+		d.end("w", "a", 500, record.KilledAlone)
+		d.end("w", "b", 500, record.KilledAlone)
+		d.Runs[0].Piece, d.Runs[1].Piece = new(0), new(1)
+		d.Cancels = []record.Cancel{{ID: "w", Piece: &c.piece, Due: c.at, Replied: c.at, Answer: c.answer}}
+		if report := Check(d.Record); strings.Contains(report.String(), "fall silent") != c.blamed {
+			t.Errorf("after %s: got\n%v", story, report)
+		}
+	}
+}
+
 func TestALostBookingMayFailOnlyIfItHadNoRoomInItsBookedTime(t *testing.T) {
 	for roomFrom, blamed := range map[float64]bool{500: true, 900: false} {
 		d := struckAt300(trace.Die, 9000)

@@ -33,3 +33,7 @@ func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAWorkflowRunsOnWithoutASilentPieceThatWasCancelled(t *testing.T) {
+	wantPass(t, 181280948837750571)
+}
