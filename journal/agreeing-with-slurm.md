@@ -63,6 +63,11 @@ The second is the way to close it, with a new version of the API. For now `sbatc
 
 **Overnight repeats.** A reservation from Saturday 23:59 to Sunday 00:00 was moved on by Sunday's rule on 24.11 and on 26.05, as the bridge expected. The tester saw 26.11 go by the first day, so the version decides.
 
+**A rank job that lingered on 26.** We first suspected a late question of the parent's, and traced the bridge's line in vain. The job was a guest's, of the account `nobody`, and 26.05's `scancel` calls that name invalid.
+It takes the number. `TestBridgeNeedsNoPilotForAListenerThatIsLate` waits there for ever for an empty queue without that.
+
+**Accounting.** On both later Debians `slurmdbd` died at its first query if it had had to make its database. A test's cluster now makes that first.
+
 ## One rule for refusals
 
 The bridge knew six of `sbatch`'s messages as final, and one as a plug-in's. It took any other for a passing fault, for ever, and never counted a pilot's at all. Each new plug-in or version thus added a bug.

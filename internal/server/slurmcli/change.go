@@ -184,7 +184,15 @@ func (c *Client) Cancel(j *bridge.Job) error {
 	if isTrigger(j) {
 		return c.clearTriggers(c.pulseCommand(), func(string) bool { return true })
 	}
-	return c.tell("scancel", "--name="+j.Name, "--user="+ownerOf(j), fmt.Sprint(j.ID))
+	return c.tell("scancel", "--name="+j.Name, onlyOf(ownerOf(j)), fmt.Sprint(j.ID))
+}
+
+// onlyOf returns scancel's option for a user's jobs. From version 26 it refuses the name nobody, but not that account's number.
+func onlyOf(user string) string {
+	if account, err := watchdog.Credential(user, nil); err == nil {
+		return fmt.Sprint("--user=", account.Uid)
+	}
+	return "--user=" + user
 }
 
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
