@@ -2,6 +2,7 @@ package batchjob
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -125,12 +126,15 @@ func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(fun
 	if err != nil {
 		return nil, err
 	}
-	output, err := srun.StdoutPipe()
+	output, words, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
+	defer words.Close()
+	// It has the reading end too. If the pilot died, a later srun would die at the first guard's next word, and have the others killed unswept.
+	srun.Stdout, srun.ExtraFiles = words, []*os.File{output}
 	if err := srun.Start(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, output.Close())
 	}
 	ended := make(chan struct{})
 	go func() {
@@ -158,6 +162,7 @@ func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(fun
 				post(func() { g.hear(node, word, number) })
 			}
 		}
+		_ = output.Close() // It was only read.
 		err := srun.Wait()
 		close(ended)
 		post(func() {

@@ -128,10 +128,11 @@ func ownProcesses() (own []procfs.ProcStat) {
 }
 
 // markedStep returns the step that a process's variables name, if they are those of one of the job's tasks here.
+// Later versions of Slurm give the batch script and the extern step numbers too, which are negative or just below 2^32.
 func markedStep(pid int) (step int, marked bool) {
 	env := environmentOf(pid)
-	step, err := strconv.Atoi(jobenv.Value(env, "SLURM_STEP_ID"))
-	return step, err == nil && !isOwnStep(step) && isOfThisJob(env) && jobenv.Value(env, bridgeName) == ""
+	number, err := strconv.ParseUint(jobenv.Value(env, "SLURM_STEP_ID"), 10, 31)
+	return int(number), err == nil && !isOwnStep(int(number)) && isOfThisJob(env) && jobenv.Value(env, bridgeName) == ""
 }
 
 func isOfThisJob(env []string) bool {

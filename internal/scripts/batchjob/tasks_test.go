@@ -30,6 +30,7 @@ func TestAGuardKillsTheTasksThatSlurmHasLostAndNothingElse(t *testing.T) {
 	pids := map[string]int{}
 	cases := map[string]bool{
 		"SLURM_STEP_ID=1": true, "SLURM_STEP_ID=0": false, "-u SLURM_STEP_ID": false, "SLURM_STEP_ID=1 SLURM_JOB_ID=8": false,
+		"SLURM_STEP_ID=-5": false, "SLURM_STEP_ID=4294967291": false,
 		"SLURM_STEP_ID=1 SLURMD_NODENAME=ash2": false, "SLURM_STEP_ID=1 SLURM_JOB_RESERVATION=" + rand.Text(): false,
 	}
 	for env := range cases {
