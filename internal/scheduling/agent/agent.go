@@ -74,9 +74,6 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		n := &node{index: int32(i), name: name}
 		a.nodes[n.index], a.named[name] = n, n
 	}
-	if cluster.HasSlices() {
-		a.findNeighbours(cluster.Naming())
-	}
 	if scripts != nil {
 		a.adopt()
 	}
@@ -159,7 +156,9 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_ScriptPart:
 		a.takePart(order.ScriptPart)
 	case *wire.ToAgent_Dismiss:
-		a.obeyDismissal(order.Dismiss)
+		a.dismiss(a.own(order.Dismiss.Nodes))
+	case *wire.ToAgent_RunEpilogs:
+		a.obeyEpilogOrder(order.RunEpilogs)
 	case *wire.ToAgent_RenewStageIns:
 		a.renewStageIns(order.RenewStageIns)
 	case *wire.ToAgent_Arm:
@@ -210,7 +209,6 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 // Advance does what is due, and reports all changes in one message.
 func (a *Agent) Advance() core.Time {
 	a.catchUp()
-	a.unpark()
 	if a.clockWanted || a.hasSteps() || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
 		a.send(a.takeReport())
 	}

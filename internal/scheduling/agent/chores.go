@@ -23,6 +23,7 @@ type Chores interface {
 	Has(kind wire.Chore_Kind) bool
 	// Run enforces the chore's limit. Once nothing of it is left it calls done, as part of a later
 	// batch. The trouble is empty if all went well, and otherwise has its last words. A stage-in then has its End.
+	// An epilog's may be NotBegun.
 	Run(chore *wire.Chore, done func(trouble string))
 	// Stop kills a stage-in, whose done still follows.
 	Stop(chore *wire.Chore)
@@ -33,7 +34,7 @@ type Chores interface {
 	// Waive drops that note, on a node that has no epilog.
 	Waive(node string)
 	// Owed returns those that earlier incarnations noted and did not see end, after any prologs of which that is true.
-	// One whose job has no task is only awaited, as is an epilog that had begun before the site ceased to have one.
+	// Run only awaits those prologs, and the epilogs that had begun.
 	Owed() []*wire.Chore
 	// Unsaved returns, by node, the reasons for the failures that they saw and no scheduler has saved.
 	Unsaved() map[string]string
@@ -53,31 +54,25 @@ func (a *Agent) SetChores(chores Chores) {
 			a.keepFor(s.order, []*node{n})
 		}
 	}
-	var left []*node
 	for _, owed := range chores.Owed() {
 		switch n := a.named[owed.Node]; {
 		case n == nil:
 		case owed.Kind == prolog && n.share == nil:
 			a.setStep([]*node{n}, tidying)
-			a.run(a.beginTask(owed, []*node{n}, a.endProlog))
-		case owed.Kind == epilog && owed.Job.Task == nil:
-			n.after = owed.Job.Job
+			a.run(a.beginTask(owed, []*node{n}, func(nodes []*node, trouble string) {
+				a.endProlog(nodes, trouble)
+				n.passed = false // One that was cut off has no trouble either.
+			}))
+		case owed.Kind == epilog && owed.Begun:
+			n.owed, n.end = owed.Job, owed.End
 			a.setStep([]*node{n}, tidying)
 			a.run(a.beginTask(owed, []*node{n}, a.endEpilog))
 		case owed.Kind == epilog:
 			n.noted = !chores.Has(epilog)
-			n.owed, n.after, n.end = owed.Job, owed.Job.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End)
-			if n.share == nil {
-				// One that was lost before its share began just waits for word, since the job may have begun elsewhere.
-				if n.cold = true; n.end.GetRan() || n.noted || owed.End != nil {
-					left = append(left, n)
-				}
-				a.keepFor(n.owed, []*node{n}) // No epilog may begin until all the slices are known.
+			if n.owed, n.end = owed.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End); n.share == nil {
+				a.leave([]*node{n}, n.owed, n.end)
 			}
 		}
-	}
-	for _, n := range left {
-		a.leave([]*node{n}, n.owed, n.end)
 	}
 }
 
@@ -116,7 +111,7 @@ func (a *Agent) perform(chore *wire.Chore, nodes []*node, draw uint64, done func
 			continue
 		}
 		for _, n := range alike {
-			own := &wire.Chore{Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End, Fence: chore.Fence}
+			own := &wire.Chore{Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End, Fence: chore.Fence, StartBy: chore.StartBy}
 			a.run(a.beginTask(own, []*node{n}, done))
 		}
 	}
@@ -148,7 +143,7 @@ func (a *Agent) endTask(t *task, nodes []*node, trouble string) {
 		}
 	}
 	a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, nodes, trouble)
-	if inherited := t.Job.Task == nil; trouble == "" && t.Kind != stage && !inherited {
+	if inherited := t.Job.Task == nil || t.Begun; trouble == "" && t.Kind != stage && !inherited {
 		took := &wire.ChoreTime{Kind: t.Kind, Job: t.Job.Job, Nodes: indices(nodes), Took: int64(a.env.Now().Sub(t.began))}
 		a.choreTimes = append(a.choreTimes, took)
 	}

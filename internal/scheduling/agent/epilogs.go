@@ -1,20 +1,19 @@
 package agent
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/text/hostlist"
 )
 
-// A job's epilog undoes what its prolog did to a machine. So it runs only once the job has wholly left that:
-//  1. The nodes of a share that has not just come to its own end wait for the scheduler's word. It may start the piece again there, or have done so elsewhere.
-//  2. A slice waits for as long as its job has another slice of the machine.
-//  3. A job's prolog waits for that job's epilogs on the machine's other slices.
+// A node owes an epilog from when it is first prepared or used for a job. That may undo what the job's other nodes
+// use, so the agent never begins one by itself, unless it is a node epilog. Its scheduler says when the job is over everywhere.
+
+// NotBegun is the trouble of an epilog whose order has lapsed, or that was cut off with its machine. It is still owed.
+const NotBegun = "it was too late to start it"
 
 func (a *Agent) owe(job *wire.StartShare, nodes []*node) {
 	for _, n := range nodes {
@@ -31,13 +30,6 @@ func (a *Agent) saveDebt(n *node) {
 	}
 }
 
-// noteUse marks nodes on which their job's own code runs.
-func noteUse(nodes []*node) {
-	for _, n := range nodes {
-		n.after = n.owed.GetJob()
-	}
-}
-
 // vacate follows the end of a share. One that did not run leaves prepared nodes as they are, for another to take.
 func (a *Agent) vacate(s *share, nodes []*node) {
 	ran := s.state.Ran
@@ -50,20 +42,16 @@ func (a *Agent) vacate(s *share, nodes []*node) {
 	if len(nodes) == 0 {
 		return
 	}
-	if ran {
-		noteUse(nodes)
-	}
 	a.leave(nodes, s.order, s.snapshot())
 }
 
-// leave takes nodes whose share has ended. It is late if the job may have been given up since.
+// leave takes nodes whose share has ended. Those of one that was stopped stay as they are, since the piece may start again there.
 func (a *Agent) leave(nodes []*node, job *wire.StartShare, end *wire.ShareState) {
-	late := end.GetRebooted() || a.env.Now().Sub(core.Time(end.GetEnded())) > core.SilenceShown
 	for _, n := range nodes {
 		n.end, n.cold = end, end.GetRebooted()
 		a.saveDebt(n)
 	}
-	if end.GetRan() && (end.Killed || end.Outcome != Verdict(end.ExitCode) || late) && job.GetSetting() != nil {
+	if end.GetRan() && (end.Killed || end.Outcome != Verdict(end.ExitCode)) && job.GetSetting() != nil {
 		a.keepFor(job, nodes)
 		a.noteKept(job, nodes, end)
 	} else {
@@ -89,22 +77,6 @@ func (a *Agent) keepFor(job *wire.StartShare, nodes []*node) {
 	a.setStep(nodes, used)
 }
 
-// obeyDismissal passes the script's exit code on to the epilogs of the nodes that stood by for it.
-func (a *Agent) obeyDismissal(order *wire.DismissNodes) {
-	nodes := a.own(order.Nodes)
-	if order.Halt {
-		nodes = slices.DeleteFunc(nodes, a.halt)
-	}
-	for _, n := range nodes {
-		if n.step == used && n.end != nil && n.end.ExitCode == 0 && order.ExitCode != 0 {
-			n.end = proto.CloneOf(n.end)
-			n.end.ExitCode = order.ExitCode
-			a.saveDebt(n)
-		}
-	}
-	a.dismiss(nodes)
-}
-
 // dismiss leaves alone a node that a share has. Each is mentioned in any case.
 func (a *Agent) dismiss(nodes []*node) {
 	a.steppedNodes = append(a.steppedNodes, nodes...)
@@ -113,7 +85,7 @@ func (a *Agent) dismiss(nodes []*node) {
 		if n.share != nil {
 			continue
 		}
-		if n.order, n.halted = nil, false; n.task == nil {
+		if n.order = nil; n.task == nil {
 			done = append(done, n)
 			continue
 		}
@@ -124,43 +96,71 @@ func (a *Agent) dismiss(nodes []*node) {
 	a.tidy(done)
 }
 
-// tidy runs the epilogs that some nodes are owed.
+// tidy takes nodes that have left their job, and run nothing.
 func (a *Agent) tidy(nodes []*node) {
-	type likeness struct {
-		job   *wire.StartShare
-		end   *wire.ShareState
-		waits bool
-	}
-	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.owed, n.end, n.awaitsNeighbours()} }) {
-		if alike[0].awaitsNeighbours() {
+	for _, alike := range groupBy(nodes, func(n *node) bool { return n.owed != nil && a.has(n, epilog) }) {
+		switch {
+		case alike[0].owed == nil || !a.has(alike[0], epilog):
+			a.endEpilog(alike, "")
+		case a.programs.NodeEpilog:
+			a.runEpilogs(alike, &wire.RunEpilogs{})
+		default:
 			a.setStep(alike, tidying)
-			a.park(alike)
-			continue
 		}
+	}
+}
+
+// epilogDue reports whether a node waits for an order to run its epilog.
+func (n *node) epilogDue() bool { return n.step == tidying && n.task == nil && n.owed != nil }
+
+// owesEpilogOf returns the job that must know of a node's epilog, or zero.
+func (a *Agent) owesEpilogOf(n *node) uint64 {
+	if n.noted || a.programs.NodeEpilog {
+		return 0
+	}
+	return n.owed.GetJob()
+}
+
+func (a *Agent) obeyEpilogOrder(order *wire.RunEpilogs) {
+	nodes := a.own(order.Nodes)
+	a.steppedNodes = append(a.steppedNodes, nodes...)
+	if order.StartBy == 0 || int64(a.env.Now()) <= order.StartBy {
+		a.runEpilogs(slices.DeleteFunc(nodes, func(n *node) bool { return !n.epilogDue() || n.owed.Job != order.Job }), order)
+	}
+}
+
+func (a *Agent) runEpilogs(nodes []*node, order *wire.RunEpilogs) {
+	type likeness struct {
+		job *wire.StartShare
+		end *wire.ShareState
+		has bool
+	}
+	a.setStep(nodes, tidying)
+	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.owed, n.end, a.has(n, epilog)} }) {
 		job, end := alike[0].owed, alike[0].end
-		for _, n := range alike {
-			a.clearDebt(n)
-		}
-		if job == nil || !a.has(alike[0], epilog) {
+		if !a.has(alike[0], epilog) {
 			a.endEpilog(alike, "")
 			continue
 		}
-		a.setStep(alike, tidying)
-		chore := &wire.Chore{Kind: epilog, Job: job, Limit: int64(a.programs.Epilog.Limit), End: end}
+		if end.GetExitCode() == 0 && order.ExitCode != 0 {
+			end = cmp.Or(proto.CloneOf(end), &wire.ShareState{})
+			end.ExitCode = order.ExitCode
+		}
+		for _, n := range alike {
+			n.passed = false
+		}
+		chore := &wire.Chore{Kind: epilog, Job: job, Limit: int64(a.programs.Epilog.Limit), End: end, StartBy: order.StartBy}
 		a.perform(chore, alike, job.Job<<8+uint64(job.Attempt), a.endEpilog)
 	}
 }
 
-func (a *Agent) clearDebt(n *node) {
-	if n.noted {
-		a.chores.Waive(n.name)
-	}
-	n.owed, n.end, n.trouble, n.failure, n.noted, n.cold = nil, nil, "", nil, false, false
-}
-
 func (a *Agent) endEpilog(nodes []*node, trouble string) {
+	if trouble == NotBegun {
+		a.tidy(nodes)
+		return
+	}
 	for _, n := range nodes {
-		n.after = 0
+		a.clearDebt(n)
 	}
 	if trouble != "" {
 		a.blame(indices(nodes), EpilogFailed, trouble)
@@ -169,53 +169,29 @@ func (a *Agent) endEpilog(nodes []*node, trouble string) {
 	a.resume(nodes, idle)
 }
 
-// findNeighbours gives each slice all those of its machine.
-func (a *Agent) findNeighbours(naming hostlist.Naming) {
-	for _, machine := range groupBy(slices.SortedFunc(maps.Values(a.nodes), byIndex), func(n *node) string { return naming.Machine(n.name) }) {
-		for _, n := range machine {
-			n.machine = machine
-		}
+func (a *Agent) clearDebt(n *node) {
+	if n.noted {
+		a.chores.Waive(n.name)
+	}
+	n.owed, n.end, n.trouble, n.failure, n.noted, n.cold, n.passed = nil, nil, "", nil, false, false, false
+}
+
+// rejoin takes a node whose epilog is due back into its job. It needs another prolog unless one is known to have passed for that piece and attempt.
+func (a *Agent) rejoin(n *node, job *wire.StartShare) {
+	switch {
+	case !n.epilogDue() || n.owed.Job != job.GetJob():
+	case n.passed && n.owed.Attempt == job.Attempt && n.owed.Task.GetPiece() == job.Task.GetPiece():
+		n.order, n.end, n.trouble, n.failure = nil, nil, "", nil
+		a.setStep([]*node{n}, prepared)
+	default:
+		a.startOver(n, job)
 	}
 }
 
-// awaitsNeighbours reports whether the job that a slice owes its epilog is still on the machine.
-func (n *node) awaitsNeighbours() bool {
-	return n.owed != nil && slices.ContainsFunc(n.machine, func(m *node) bool {
-		job := n.owed.Job
-		return m != n && (m.share != nil && m.share.job == job || m.order.GetJob().GetJob() == job && m.step != tidying ||
-			m.task != nil && m.task.Kind != epilog && m.task.Job.Job == job)
-	})
-}
-
-// awaitsEpilogs reports whether the job that a slice is to be prepared for has one running on the machine.
-func (n *node) awaitsEpilogs() bool {
-	return slices.ContainsFunc(n.machine, func(m *node) bool {
-		return m.task != nil && m.task.Kind == epilog && m.task.Job.Job == n.order.GetJob().GetJob()
-	})
-}
-
-func (a *Agent) park(nodes []*node) {
-	for _, n := range nodes {
-		if !n.parked {
-			n.parked, a.parked = true, append(a.parked, n)
-		}
-	}
-}
-
-// unpark lets those slices go on whose wait is over.
-func (a *Agent) unpark() {
-	parked := a.parked
-	a.parked = nil
-	for _, n := range parked {
-		n.parked = false
-		switch {
-		case n.task != nil:
-		case n.step == tidying && n.awaitsNeighbours(), n.step == inProlog && n.awaitsEpilogs():
-			a.park([]*node{n})
-		case n.step == tidying:
-			a.tidy([]*node{n})
-		case n.step == inProlog:
-			a.runProlog(n.order, []*node{n})
-		}
-	}
+// startOver has a node prepared afresh for the job that it owes an epilog.
+func (a *Agent) startOver(n *node, job *wire.StartShare) {
+	a.clearDebt(n)
+	n.order = nil
+	a.setStep([]*node{n}, idle)
+	a.owe(job, []*node{n})
 }

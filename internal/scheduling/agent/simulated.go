@@ -109,7 +109,7 @@ func (a *Agent) crash(n *node) {
 	} else if t != nil {
 		a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, []*node{n}, "the node failed")
 	}
-	n.task, n.order, n.owed, n.end, n.after = nil, nil, nil, nil, 0
+	n.task, n.order, n.owed, n.end, n.passed = nil, nil, nil, nil, false
 	if n.step != idle {
 		a.setStep([]*node{n}, idle)
 	}

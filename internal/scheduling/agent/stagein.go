@@ -32,29 +32,13 @@ func StageLaunch(job *wire.StartShare, limit int64) *wire.StartShare {
 
 func (a *Agent) stageIn(order *wire.PrepareNodes, nodes []*node) {
 	a.owe(order.Job, nodes)
-	noteUse(nodes)
 	a.setStep(nodes, staging)
 	for _, alike := range groupBy(nodes, func(n *node) int64 { return n.fence }) {
 		a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit, Fence: alike[0].fence}, alike, 0, a.endStage)
 	}
 }
 
-// halt leaves a node that is in a stage-in as a restart of its agent would, and reports whether it has taken the node.
-func (a *Agent) halt(n *node) bool {
-	if n.owed == nil || n.share != nil || n.step < staging || n.step > used {
-		return false
-	}
-	if n.halted = n.task != nil && n.task.Kind == stage; n.halted {
-		a.stopTask(n)
-		return true
-	}
-	n.trouble, n.failure, n.cold = "", nil, true
-	a.keepFor(n.owed, []*node{n})
-	return true
-}
-
 func (a *Agent) endStage(nodes []*node, trouble string) {
-	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.halted && a.halt(n) })
 	for _, n := range nodes {
 		n.stagedAt = a.env.Now()
 	}

@@ -28,15 +28,13 @@ const (
 
 // preparing is an agent's account of what its nodes do before and after jobs. The invariants:
 //  1. A share takes a node that has a prolog only after one for its job, with no run since but of the piece that it starts again.
-//  2. A node that has been used for a job is idle again only after its epilog.
+//  2. A node that has been used for a job is idle again only after its epilog. While that is due it may only rejoin the job.
 //  3. A prolog runs to its end or its limit, even if its job no longer wants the node.
 type preparing struct {
 	chores   Chores
 	programs *site.Programs
 	// ahead has, by key, as much of each script as has been sent ahead of its start.
-	ahead map[uint64]*wire.ScriptPart
-	// parked has the slices whose prolog or epilog may be waiting for their neighbours.
-	parked     []*node
+	ahead      map[uint64]*wire.ScriptPart
 	stageTimer timers.Timer
 	// What the next report must mention.
 	steppedNodes               []*node
@@ -54,16 +52,12 @@ type readiness struct {
 	owed *wire.StartShare
 	// noted is set while a node that has no epilog is saved as owing one, so that the next incarnation knows it to be used.
 	noted bool
-	// end is how that job's share ended, and after its id from when its code begins until the epilog has ended.
-	end   *wire.ShareState
-	after uint64
+	// end is how that job's share ended.
+	end *wire.ShareState
+	// passed is set if this incarnation has seen that job's prolog succeed, and no epilog has begun since.
+	passed bool
 	// cold is set if it is used, and a reboot has undone its prolog and stage-in, or those may never have ended.
 	cold bool
-	// halted is set while its stage-in is being stopped, if its epilog is to wait.
-	halted bool
-	// machine has all the slices of its machine, if it is one.
-	machine []*node
-	parked  bool
 	// fence is its stage-in's, and stagedAt when that ended.
 	fence    int64
 	stagedAt core.Time
@@ -83,17 +77,19 @@ func (a *Agent) setStep(nodes []*node, step wire.NodeStep) {
 	a.steppedNodes = append(a.steppedNodes, nodes...)
 }
 
-// prepare takes the nodes that are idle, those that are already in the order's berth, and those whose epilog for its job still waits.
+// prepare takes the nodes that are idle, those that are already in the order's berth, and those whose epilog for its job is due.
 func (a *Agent) prepare(order *wire.PrepareNodes) {
 	nodes := a.own(order.Nodes)
 	a.steppedNodes = append(a.steppedNodes, nodes...)
-	for _, n := range nodes {
-		if n.step == used && !n.down && n.share == nil && order.StageLimit == 0 && n.owed != nil && n.owed.Job == order.Job.GetJob() {
-			a.startOver(n)
-		}
-	}
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
-		return n.down || n.share != nil || (n.step != idle || order.StageLimit > 0) && n.order.GetBerth() != order.Berth
+		if n.down || n.share != nil {
+			return true
+		}
+		if n.epilogDue() && n.owed.Job == order.Job.GetJob() && order.StageLimit == 0 {
+			a.rejoin(n, order.Job)
+			return false
+		}
+		return (n.step != idle || order.StageLimit > 0) && n.order.GetBerth() != order.Berth
 	})
 	a.proceed(order, nodes)
 }
@@ -140,20 +136,20 @@ func (a *Agent) resume(nodes []*node, step wire.NodeStep) {
 func (a *Agent) runProlog(order *wire.PrepareNodes, nodes []*node) {
 	a.owe(order.Job, nodes)
 	a.setStep(nodes, inProlog)
-	for _, alike := range groupBy(nodes, func(n *node) [2]bool { return [2]bool{n.awaitsEpilogs(), a.has(n, prolog)} }) {
-		switch {
-		case alike[0].awaitsEpilogs():
-			a.park(alike)
-		case a.has(alike[0], prolog):
+	for _, alike := range groupBy(nodes, func(n *node) bool { return a.has(n, prolog) }) {
+		if a.has(alike[0], prolog) {
 			chore := &wire.Chore{Kind: prolog, Job: order.Job, Limit: int64(a.programs.Prolog.Limit)}
 			a.perform(chore, alike, order.Berth+uint64(order.Round), a.endProlog)
-		default:
+		} else {
 			a.resume(alike, prepared)
 		}
 	}
 }
 
 func (a *Agent) endProlog(nodes []*node, trouble string) {
+	for _, n := range nodes {
+		n.passed = trouble == ""
+	}
 	if trouble != "" {
 		a.blame(indices(nodes), PrologFailed, trouble)
 		for _, n := range nodes {
@@ -161,8 +157,7 @@ func (a *Agent) endProlog(nodes []*node, trouble string) {
 		}
 		a.refuseOn(nodes, PrologFailed+trouble)
 	}
-	// One whose prolog an earlier incarnation began goes on waiting for word.
-	a.resume(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == used && n.order != nil }), prepared)
+	a.resume(nodes, prepared)
 }
 
 // isReady reports whether a share of a job may have the node.
@@ -195,25 +190,14 @@ func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 		}
 		s.late = order
 		for _, n := range nodes {
-			if n.parked && n.step == tidying && n.task == nil && n.after == s.job {
-				a.setStep([]*node{n}, used)
-			}
-			if n.step == used && (n.cold || n.order.GetJob().GetAttempt() != order.Prepare.Job.Attempt) {
-				a.startOver(n)
-				a.owe(order.Prepare.Job, []*node{n})
+			if a.rejoin(n, order.Prepare.Job); n.step == used && (n.cold || n.order.GetJob().GetAttempt() != order.Prepare.Job.Attempt) {
+				a.startOver(n, order.Prepare.Job)
 			}
 		}
 		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
 	}
 	s.late = order // A later one may ask for a port.
 	a.answerIfPrepared(s)
-}
-
-// startOver has a used node prepared afresh for a job that is running. Its epilog must wait for that job's end.
-func (a *Agent) startOver(n *node) {
-	a.clearDebt(n)
-	n.order = nil
-	a.setStep([]*node{n}, idle)
 }
 
 func (a *Agent) answerIfPrepared(s *share) {
@@ -242,7 +226,7 @@ func (a *Agent) tellSteps(report *wire.FromAgent) {
 		return
 	}
 	slices.SortFunc(a.steppedNodes, byIndex)
-	report.Steps, report.ChoreTimes = describeSteps(slices.Compact(a.steppedNodes)), a.choreTimes
+	report.Steps, report.ChoreTimes = a.describeSteps(slices.Compact(a.steppedNodes)), a.choreTimes
 	if a.programsChanged {
 		report.Programs = a.describePrograms()
 	}
@@ -253,14 +237,14 @@ func (a *Agent) tellSteps(report *wire.FromAgent) {
 // listSteps completes an inventory.
 func (a *Agent) listSteps(inventory *wire.FromAgent) {
 	nodes := slices.SortedFunc(maps.Values(a.nodes), byIndex)
-	inventory.Steps = describeSteps(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == idle }))
+	inventory.Steps = a.describeSteps(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == idle }))
 	inventory.Scripts = a.listScripts()
 	if programs := a.describePrograms(); programs.Prolog != nil || programs.Epilog != nil {
 		inventory.Programs = programs
 	}
 }
 
-func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
+func (a *Agent) describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 	type likeness struct {
 		step    wire.NodeStep
 		berth   uint64
@@ -268,16 +252,15 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		failure *wire.ShareState
 		stages  bool
 		after   uint64
-		attempt uint32
-		ran     bool
+		due     bool
 	}
 	for _, alike := range groupBy(nodes, func(n *node) likeness {
-		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after, n.owed.GetAttempt(), n.end.GetRan()}
+		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), a.owesEpilogOf(n), n.epilogDue()}
 	}) {
 		n, last := alike[0], slices.MaxFunc(alike, func(a, b *node) int { return cmp.Compare(a.stagedAt, b.stagedAt) })
 		steps = append(steps, &wire.NodeSteps{
 			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, StagedAt: int64(last.stagedAt),
-			Failure: n.failure, Stages: n.stages(), After: n.after, AfterAttempt: n.owed.GetAttempt(), Unstarted: n.step == used && !n.end.GetRan(),
+			Failure: n.failure, Stages: n.stages(), After: a.owesEpilogOf(n), EpilogDue: n.epilogDue(),
 		})
 	}
 	return steps

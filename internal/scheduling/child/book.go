@@ -169,6 +169,10 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 	if h == nil {
 		return false
 	}
+	if h.Row.AfterEpilogs != m.AfterEpilogs {
+		h.Row.AfterEpilogs = m.AfterEpilogs
+		b.save(h)
+	}
 	if row := h.Row; row.Tentative.GetRevision() == m.Revision {
 		b.dropFallback(m.Job)
 		b.keepFallback(h, m.Fallback)

@@ -54,6 +54,7 @@ type Child struct {
 	keeper     keeper
 	times      timekeeper
 	lingering  lingering
+	epilogs    epilogs
 }
 
 var (
@@ -91,7 +92,9 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.preparer = preparer{Child: c, open: map[uint64]*preparation{}}
 	c.times = timekeeper{Child: c, row: &rows.ChildLeads{}, lastTimed: map[int][2]uint64{}}
 	c.lingering = lingering{jobs: map[uint64]bool{}, holds: map[uint64][]uplink.Attempt{}}
+	c.epilogs = epilogs{Child: c, debts: map[uint64]*epilogDebt{}, untold: map[uint64]bool{}}
 	c.fleet.SetChoreTimer(&c.times)
+	c.fleet.SetEpilogHost(&c.epilogs)
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
 		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{}, whyNotLonger: c.whyNotLonger, state: c.state,
@@ -100,7 +103,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
 	c.link.quotePrepared = c.book.quotePrepared
-	c.keeper.Child, c.link.Reserve = c, c.keeper.reserve
+	c.keeper.Child, c.link.Reserve, c.link.AllowEpilogs = c, c.keeper.reserve, c.epilogs.allow
 	c.planner.ReserveWith(&c.keeper)
 	return c
 }
@@ -111,6 +114,7 @@ func (c *Child) Connected(peer core.Peer) {
 		c.fleet.Connected(peer.Agent)
 	} else {
 		c.fleet.SetLinked(true)
+		c.epilogs.tell()
 		c.link.connected()
 		c.keeper.connected()
 		c.book.presumeAfresh()
@@ -165,6 +169,9 @@ func (c *Child) Advance() core.Time {
 	if c.preparer.behind() || c.fleet.AnyLeft() {
 		next = now
 	}
+	if c.link.Up() {
+		c.epilogs.tell()
+	}
 	c.book.sendReports()
 	c.link.noteParts(now)
 	if c.mayPlan() {
@@ -181,6 +188,7 @@ func (c *Child) mayPlan() bool {
 
 func (c *Child) parentLost(since core.Time) {
 	c.fleet.SetLinked(false)
+	c.epilogs.parentLost()
 	c.link.lost(since)
 }
 

@@ -67,7 +67,7 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.Row.Phase == preparing {
 		return b.preparedNodes(h, now)
 	}
-	if b.fleet.Lingers(h.id.Job) || b.mayStageInTwice(h) {
+	if h.Row.AfterEpilogs || b.preparer.holdLingers(h) || b.fleet.RunsEpilogs(h.id.Job) || b.mayStageInTwice(h) {
 		return nil
 	}
 	takes := b.trimHold(h, b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now))
@@ -132,7 +132,7 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 			b.holdChanged(h)
 		}
 		o.piece, o.priority = spec.Pieces[len(h.runs)-1], func() int64 { return h.Row.Part.Priority }
-		b.occupancy.occupy(o, time.Duration(h.limitOf(len(h.runs)-1)), h.untilOf(len(h.runs)-1).Add(h.roomBeyond()))
+		b.occupancy.occupy(o, time.Duration(h.limitOf(len(h.runs)-1)), b.untilOf(h, len(h.runs)-1).Add(h.roomBeyond()))
 		b.refundUnstarted(h, run)
 	}
 }
@@ -294,7 +294,7 @@ func (b *book) Extend(m *wire.Extend) {
 }
 
 func (b *book) Forget(m *wire.Forget) {
-	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil {
+	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil && !b.preparer.epilogs.keeps(h) {
 		b.waive(h, core.Time(m.ChargedUntil))
 		for _, run := range h.runs {
 			b.fleet.ScriptEnded(run.ID, b.env.Now())

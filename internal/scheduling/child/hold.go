@@ -57,7 +57,7 @@ type hold struct {
 	// nodes is the host list that was last witnessed.
 	nodes      string
 	unreported bool
-	// lingers is set from its end until no stage-in or epilog of its job can be running.
+	// lingers is as in its reports.
 	lingers bool
 	// placeSettled is set once it has been decided whether the part waits again.
 	placeSettled bool
@@ -115,6 +115,7 @@ func (h *hold) describe() *wire.Report {
 	r := &wire.Report{
 		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Room: row.Room, Fatal: row.Fatal, Progress: h.progress(), Start: row.Committed.GetStart(),
 		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil, Emptied: row.Emptied, Payer: row.Payer,
+		AfterEpilogs: row.AfterEpilogs,
 	}
 	switch {
 	case row.Phase == ended:

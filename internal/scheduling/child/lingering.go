@@ -4,10 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"tutti/internal/scheduling/planner"
 	"tutti/internal/scheduling/uplink"
 )
 
-// A job lingers while a stage-in that it has given up, or an epilog after its code, may be running. It keeps its
+// A job lingers while a stage-in that it has given up, may be running, or an epilog is awaited. It keeps its
 // place and does not start. If it has finished, it stays live, so its dependents and its array's next tasks wait.
 
 // lingering has what waits for that to end, by job.
@@ -28,6 +29,11 @@ func (c *Child) lingers(job uint64) bool {
 	return true
 }
 
+// holdLingers is the fleet's Lingers for a hold. The parent hears apart of the epilogs of its own workflows.
+func (c *Child) holdLingers(h *hold) bool {
+	return c.fleet.StagesAstray(h.id.Job) || planner.IsGuest(h.Row.Part) && c.fleet.Lingers(h.id.Job)
+}
+
 func (c *Child) epilogsUnheard() bool { return !c.fleet.Settled() && c.times.anyEpilog() }
 
 // mayLinger is the lobby's MayLinger.
@@ -42,17 +48,22 @@ func (c *Child) followLingering() {
 		l.unsettled, left = false, slices.Sorted(maps.Keys(l.jobs))
 	}
 	for _, id := range left {
+		if holds := l.holds[id]; holds != nil {
+			delete(l.holds, id)
+			delete(l.jobs, id)
+			for _, attempt := range holds {
+				if h := c.book.holds[attempt]; h != nil {
+					if c.noteLingering(h); !h.lingers {
+						c.book.report(h)
+					}
+				}
+			}
+			continue
+		}
 		if !l.jobs[id] || c.lingers(id) {
 			continue
 		}
-		for _, attempt := range l.holds[id] {
-			if h := c.book.holds[attempt]; h != nil {
-				h.lingers = false
-				c.book.report(h)
-			}
-		}
 		delete(l.jobs, id)
-		delete(l.holds, id)
 		if j := c.jobs.get(id); j != nil && j.row.Lingers {
 			c.archive(j)
 		} else {
@@ -63,7 +74,9 @@ func (c *Child) followLingering() {
 
 // noteLingering follows the end of a hold.
 func (c *Child) noteLingering(h *hold) {
-	if h.lingers = c.lingers(h.id.Job); h.lingers {
+	unheard := c.epilogsUnheard()
+	if h.lingers = unheard || c.holdLingers(h); h.lingers {
+		c.lingering.jobs[h.id.Job], c.lingering.unsettled = true, c.lingering.unsettled || unheard
 		c.lingering.holds[h.id.Job] = append(c.lingering.holds[h.id.Job], h.id)
 	}
 }

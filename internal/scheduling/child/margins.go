@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -38,6 +39,11 @@ type timekeeper struct {
 
 var leadsKey = core.NumberKey(tableLeads)
 
+// waits reports whether a node that has had a piece's prolog may then be its job's until that has ended.
+func (k *timekeeper) waits(piece *tuttiv1.Piece) bool {
+	return !k.cluster.NodeEpilog && k.preparer.longestTail(piece) > 0
+}
+
 // load is repeated on a follower for each change, so that a new leader finds its queue described.
 func (k *timekeeper) load(value []byte) error {
 	was := k.margins()
@@ -57,7 +63,7 @@ func (k *timekeeper) margins() (byClass []planner.Margins) {
 	for class, kind := range k.row.Kinds[:min(len(k.row.Kinds), len(k.cluster.Classes))] {
 		if kind.Lead+kind.Tail > 0 {
 			byClass = append(byClass, make([]planner.Margins, len(k.cluster.Classes)-len(byClass))...)
-			byClass[class] = planner.Margins{Prolog: time.Duration(kind.Lead), Tail: time.Duration(kind.Tail)}
+			byClass[class] = planner.Margins{Prolog: time.Duration(kind.Lead), Tail: time.Duration(kind.Tail), Waits: kind.Tail > 0 && !k.cluster.NodeEpilog}
 		}
 	}
 	return byClass

@@ -91,10 +91,10 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 	}
 	for i, task := range h.Row.Tasks {
 		p := &preparation{id: h.Row.Berth + uint64(i)<<32, run: h.runID(task), piece: part.Pieces[i], owner: b.planner.Tree.Member(part.Account, part.User)}
-		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), h.untilOf(i), func() { b.reviewHold(h) }
+		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), b.untilOf(h, i), func() { b.reviewHold(h) }
 		p.promised, p.uncapped = true, part.Booked || part.WasBooked || part.Evicts
 		if h.Row.Phase == preparing {
-			if p.want = p.piece.Nodes; h.Row.Spared {
+			if p.want = p.piece.Nodes; h.Row.Spared && !b.preparer.times.waits(p.piece) {
 				p.spares = planner.SparesFor(p.want)
 			}
 		}
@@ -138,7 +138,10 @@ func (h *hold) limitOf(i int) int64 {
 }
 
 // untilOf returns when the plan has that piece's nodes back.
-func (h *hold) untilOf(i int) core.Time {
+func (b *book) untilOf(h *hold, i int) core.Time {
+	if b.preparer.times.waits(h.Row.Part.Pieces[i]) {
+		return core.Time(h.Committed().Until)
+	}
 	return core.Time(h.Committed().Until - (h.Row.Part.Limit - h.limitOf(i)))
 }
 
@@ -146,7 +149,7 @@ func (h *hold) untilOf(i int) core.Time {
 func (b *book) layBerths(h *hold) {
 	start := core.Time(h.Row.Committed.Start)
 	for i, p := range h.preparations {
-		p.start, p.until = start, h.untilOf(i)
+		p.start, p.until = start, b.untilOf(h, i)
 		b.preparer.stir(p)
 	}
 	b.timers.Set(&h.arm, start.Add(-core.ArmAhead), func() { h.inLine = b.arming.PushBack(h) })

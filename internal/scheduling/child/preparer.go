@@ -252,8 +252,11 @@ func (r *preparer) count(p *preparation) {
 		sparesBack-- // Two spans that are alike would count as one.
 	}
 	r.charge(p)
-	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
-	p.berth.Full = !p.promised && p.want > 0 && p.named() >= p.want
+	usable := func(lot int) bool { return r.planner.Open(lot, int64(until)) }
+	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), usable)
+	if lacks := p.want - p.hopeful(); lacks > 0 && r.fleet.Rejoin(p.berth, lacks, p.piece) {
+		p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), usable)
+	}
 	if p.preemptible {
 		r.planner.VictimsChanged()
 	}
@@ -355,8 +358,7 @@ func (r *preparer) fill() {
 			if owed := max(0, p.want-p.named()); lacks > owed && !p.uncapped {
 				lacks = owed + r.planner.RoomUnderCaps(p.owner, lacks-owed)
 			}
-			// An ordinary job first waits for an epilog of its own, which could undo a new prolog.
-			if lacks <= 0 || p.isStirred || !p.promised && r.fleet.TidiesFor(p.run.Job) {
+			if lacks <= 0 || p.isStirred {
 				continue
 			}
 			exclude := p.piece.Exclude
@@ -377,14 +379,14 @@ func (r *preparer) fill() {
 }
 
 // backBy returns when a node that joins a preparation now is free again, unless a hold runs on it. An ordinary job has
-// no promise to keep, so it counts on running there.
+// no promise to keep, so it counts on running there. A node whose epilog must wait is not free before then either.
 func (r *preparer) backBy(p *preparation) core.Time {
 	prolog := r.longestProlog(p.piece)
 	if p.census.Overdue > 0 && p.census.Passed == 0 {
 		prolog = max(prolog, r.cluster.Prolog.Limit)
 	}
 	back := max(p.start.Add(core.StartWindow), r.env.Now().Add(prolog)).Add(r.longestTail(p.piece))
-	if !p.promised {
+	if !p.promised || r.times.waits(p.piece) {
 		return max(back, p.until)
 	}
 	return back
@@ -393,13 +395,15 @@ func (r *preparer) backBy(p *preparation) core.Time {
 // countTidying expects each node back when its programs should have ended. One that is later is left out, like one that has failed.
 func (r *preparer) countTidying() {
 	now, next, byEnd := r.env.Now(), core.Never, map[core.Time][]int32{}
-	for _, n := range r.fleet.Tidying() {
+	tidying := r.fleet.Tidying()
+	planned := r.plannedEnds(tidying)
+	for _, n := range tidying {
 		kind := r.times.kind(n.Class)
 		takes := time.Duration(kind.Tail) + core.ArmAhead
 		if n.InProlog {
 			takes += max(time.Duration(kind.Lead)/prologsInLead, leads.Longest(kind.Prolog))
 		}
-		if end := core.Time(time.Duration(n.Since.Add(takes)).Truncate(time.Second)); end > now {
+		if end := max(planned[n.Awaits], core.Time(time.Duration(n.Since.Add(takes)).Truncate(time.Second))); end > now {
 			if byEnd[end] == nil {
 				byEnd[end] = make([]int32, r.calendar.count())
 			}

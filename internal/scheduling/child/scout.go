@@ -14,6 +14,9 @@ import (
 // fewestTimed is how many times bring a lead within a tenth of where it will settle.
 const fewestTimed = 12
 
+// longestScouted is the longest limit of a job beside which a node is timed, if that must then wait for the job's end.
+const longestScouted = 15 * time.Minute
+
 // scout follows the beginning of a preparation. It takes no node while anything waits, so it delays nothing.
 func (r *preparer) scout(beside *preparation, task *wire.Task) {
 	now := r.env.Now()
@@ -27,6 +30,11 @@ func (r *preparer) scout(beside *preparation, task *wire.Task) {
 			continue
 		}
 		idle, until := slices.Clone(r.fleet.Free()), now.Add(time.Duration(kind.Lead+kind.Tail))
+		if kind.Epilog != nil && !r.cluster.NodeEpilog {
+			if until = max(until, beside.until); task.Limit > int64(longestScouted) {
+				continue
+			}
+		}
 		for lot := range idle {
 			if r.calendar.marks[lot].class != int(class) {
 				idle[lot] = 0

@@ -34,8 +34,6 @@ type Berth struct {
 	Failure *wire.RunStatus
 	// StagedAt is the latest that its stage-in has ended on any node, or zero.
 	StagedAt core.Time
-	// Full is set by whoever opened it, while it is an ordinary job's and needs no more nodes.
-	Full bool
 
 	id   uint64
 	run  RunID
@@ -51,8 +49,7 @@ type Berth struct {
 	lastWords string
 	// whyHeld is set once its job's stage-in has lost nodes too often.
 	whyHeld string
-	// want and usable are its last census's.
-	want    int32
+	// usable is its last census's.
 	usable  func(lot int) bool
 	changed func()
 }
@@ -75,6 +72,7 @@ type Census struct {
 func (f *Fleet) OpenBerth(id uint64, run RunID, task *wire.Task, changed func()) *Berth {
 	b := &Berth{id: id, run: run, task: task, changed: changed}
 	f.berths[id], f.berthOf[run] = b, b
+	f.traceOf(run.Job).berths = append(f.traceOf(run.Job).berths, b)
 	return b
 }
 
@@ -92,9 +90,9 @@ func (f *Fleet) CloseBerth(b *Berth) {
 	} else {
 		f.dropParcel(b.run)
 	}
-	if t := f.traces[b.run.Job]; t != nil {
-		f.reviewTraceSoon(t)
-	}
+	t := f.traces[b.run.Job]
+	t.berths = slices.DeleteFunc(t.berths, func(other *Berth) bool { return other == b })
+	f.reviewTraceSoon(t)
 }
 
 // Enlist adds free nodes, if there are so many outside a host list, and has them run their prolog.
@@ -178,12 +176,18 @@ func (f *Fleet) berthNode(b *Berth, n int32) {
 // unberth leaves a node to be dismissed at the end of the batch, unless a share takes it.
 func (f *Fleet) unberth(n int32) {
 	if node := &f.pool.nodes[n]; node.berth != nil {
+		if node.patience = f.cluster.Prolog.Limit; node.berth.quickest != 0 {
+			node.patience = node.berth.patience()
+		}
 		node.berth.changed()
 		node.berth = nil
 	}
 	f.loose = append(f.loose, n)
 	f.pool.update(n)
 }
+
+// patience is how long a prolog is counted on once another has ended.
+func (b *Berth) patience() time.Duration { return 2*b.quickest + core.StartWindow }
 
 // readyStep is the step at which the berth's nodes may start its run.
 func (b *Berth) readyStep() wire.NodeStep {
@@ -198,9 +202,9 @@ func (b *Berth) readyStep() wire.NodeStep {
 func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func(lot int) bool) Census {
 	c := Census{Next: core.Never, Own: make([]int32, len(f.pool.free)), Spare: make([]int32, len(f.pool.free))}
 	if b.quickest != 0 {
-		patience = min(patience, 2*b.quickest+core.StartWindow)
+		patience = min(patience, b.patience())
 	}
-	b.want, b.usable = want, usable
+	b.usable = usable
 	f.sift(b, usable)
 	var ranked [4][]int32
 	for _, n := range b.nodes {

@@ -61,6 +61,7 @@ type Fleet struct {
 	runs       map[RunID]*Run
 	shares     map[uint64]*share
 	runsOf     map[uint64]int32   // by job, how many runs it has that are not superseded
+	runsByJob  map[uint64][]*Run  // those too
 	strayOn    map[uint64][]*peer // by job, the agents that have had a stray of it going
 	strayTasks map[uint64]uint64  // the arrays of such jobs
 	taken      []int32            // by class, the nodes of the shares that are counted
@@ -121,7 +122,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
 		unsaved: map[string][]int32{},
-		strayOn: map[uint64][]*peer{}, strayTasks: map[uint64]uint64{}, runsOf: map[uint64]int32{},
+		strayOn: map[uint64][]*peer{}, strayTasks: map[uint64]uint64{}, runsOf: map[uint64]int32{}, runsByJob: map[uint64][]*Run{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
@@ -280,6 +281,7 @@ func (f *Fleet) tell(r *Run) {
 	if r.Status.Fence != 0 {
 		f.switchOffSoon()
 	}
+	f.ReviewEpilogs(r.ID.Job)
 	f.listener.RunChanged(r)
 	if was != nil {
 		if was != r.Status {

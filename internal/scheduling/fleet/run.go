@@ -257,6 +257,7 @@ func (f *Fleet) dropScript(r *Run) {
 func (f *Fleet) dropIfDone(r *Run) {
 	if r.row.Forgotten && r.Status.Unheard == "" && r.size() == 0 {
 		f.discount(f.runs[r.ID])
+		f.unlist(f.runs[r.ID])
 		delete(f.runs, r.ID)
 		f.env.Delete(r.ID.key(runTable))
 		f.dropHearing()
@@ -302,6 +303,7 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
 	}
+	f.list(r)
 	f.addRun(r)
 	f.KillStrays(id.Job)
 	delete(f.strayOn, id.Job)
@@ -315,4 +317,20 @@ func (f *Fleet) revise(r *Run) *wire.RunStatus {
 	f.save(r)
 	f.notify(r)
 	return r.Status
+}
+
+// list comes before a run enters the ledger.
+func (f *Fleet) list(r *Run) {
+	f.unlist(f.runs[r.ID])
+	f.runsByJob[r.ID.Job] = append(f.runsByJob[r.ID.Job], r)
+}
+
+// unlist comes before a run, which may be nil, leaves it.
+func (f *Fleet) unlist(r *Run) {
+	if r == nil {
+		return
+	}
+	if f.runsByJob[r.ID.Job] = slices.DeleteFunc(f.runsByJob[r.ID.Job], func(other *Run) bool { return other == r }); len(f.runsByJob[r.ID.Job]) == 0 {
+		delete(f.runsByJob, r.ID.Job)
+	}
 }

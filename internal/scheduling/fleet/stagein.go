@@ -90,7 +90,7 @@ func (f *Fleet) noteStaging(st *stageIn, n int32, g grant) {
 	if node := &f.pool.nodes[n]; !slices.Contains(node.stageIns, st) {
 		node.stageIns = append(node.stageIns, st)
 	}
-	st.running[n], f.pool.nodes[n].stagedFor = g, st.row.Berth
+	st.running[n] = g
 }
 
 // wants reports whether a node's stage-in is still of use to its job.
@@ -114,11 +114,15 @@ func (f *Fleet) grantFence(st *stageIn, p *peer, nodes []int32) int64 {
 	if t := f.traces[st.row.Job]; !t.timer.Pending() {
 		f.reviewTraceSoon(t)
 	}
-	clock := p.reading()
-	if p.heard >= f.env.SteadySince() {
-		clock = now.Add(p.offset)
+	return int64(f.clockOf(p, now).Add(stageFence))
+}
+
+// clockOf returns a reading that an agent's clock had reached by a time which has just passed.
+func (f *Fleet) clockOf(p *peer, at core.Time) core.Time {
+	if p.heard < f.env.SteadySince() {
+		return p.reading()
 	}
-	return int64(clock.Add(stageFence))
+	return at.Add(p.offset)
 }
 
 // renewStageIns answers an agent's word that some nodes are staging in.

@@ -17,8 +17,6 @@ type stepping struct {
 	berths  map[uint64]*Berth
 	berthOf map[RunID]*Berth
 	loose   []int32
-	// putOff has the loose nodes whose epilogs wait for later attempts.
-	putOff  []int32
 	sending map[*peer]*dispatch
 	// parcels are in the order of their making. StrayScripts has, by key, the nodes of those that inventories have named lately.
 	parcels      []*parcel
@@ -29,8 +27,9 @@ type stepping struct {
 	untidy      map[int32]bool
 	tidyChanged bool
 	// programs has, for the prolog and the epilog, the nodes of each class that are known to have one.
-	programs [2][]int32
-	timer    ChoreTimer
+	programs   [2][]int32
+	timer      ChoreTimer
+	epilogHost EpilogHost
 	// traces are by job, and left lists the jobs that may have ceased to linger.
 	traces map[uint64]*trace
 	left   []uint64
@@ -43,11 +42,12 @@ type stepping struct {
 type readiness struct {
 	step  wire.NodeStep
 	since core.Time
-	// inProlog marks one that was dismissed in its prolog, from which since then counts.
+	// inProlog marks one that was dismissed in its prolog, from which since then counts. Its job waits for that for patience.
 	inProlog bool
-	// halted marks one that counts as tidying only until its agent has stopped its stage-in.
-	halted bool
-	berth  *Berth
+	patience time.Duration
+	// dismissed is set until its agent has answered that order.
+	dismissed bool
+	berth     *Berth
 	// listed is the last berth to have put it in its list, until that finds it gone.
 	listed *Berth
 	guest  guest
@@ -55,12 +55,12 @@ type readiness struct {
 	// stageIns may be running on it, and after is the job whose epilog it has yet to end.
 	stageIns []*stageIn
 	after    uint64
-	debt     *debt
-	// stagedFor is the berth or recruit of its latest stage-in.
-	stagedFor uint64
+	// epilogDue is set while that waits for an order, and orderedAt is when it last had one.
+	epilogDue bool
+	orderedAt core.Time
 	// mayTidyFor has the jobs whose epilogs an earlier leader knew to be due on it, until this one hears of it.
 	mayTidyFor []uint64
-	// lastRun is the one that it has left, until it is dismissed.
+	// lastRun is the one that it has left, until it is idle.
 	lastRun *Run
 }
 
@@ -146,16 +146,17 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 	node, b := &f.pool.nodes[n], f.berths[steps.Berth]
 	switch {
-	case steps.Step == idle || steps.Step == tidying || steps.Step == used && node.halted:
+	case steps.Step == idle || steps.Step == tidying:
 		f.setStep(n, steps.Step)
-	case node.step == tidying && node.share == nil: // It is from before its dismissal.
+		node.inProlog = node.inProlog && !steps.EpilogDue
+	case node.dismissed && node.share == nil: // It is from before that.
 	case b != nil && node.berth == b:
 		node.step = max(node.step, steps.Step)
 		f.hearFailure(b, n, steps)
 		b.changed()
 	default:
 		f.setStep(n, steps.Step)
-		if b != nil && f.mayJoin(n) && (steps.Step <= prepared || slices.Contains(f.numbered(b), n)) {
+		if b != nil && f.isSound(n) && (steps.Step <= prepared || slices.Contains(f.numbered(b), n)) {
 			f.berthNode(b, n)
 			f.hearFailure(b, n, steps)
 		}
@@ -168,15 +169,15 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 	if step != node.step {
 		node.step, node.since, node.inProlog = step, f.env.Now(), false
 	}
-	node.halted = false
+	if node.dismissed = false; step == idle {
+		node.lastRun = nil
+	}
 	f.tidyChanged = f.tidyChanged || step == tidying || f.untidy[n]
 	if delete(f.untidy, n); step == tidying {
 		f.untidy[n] = true
 	}
 	f.unberth(n)
 }
-
-func (f *Fleet) mayJoin(n int32) bool { return f.isSound(n) && !f.awaitsLaterAttempt(n) }
 
 // isSound reports whether only its step keeps a node from being free.
 func (f *Fleet) isSound(n int32) bool {
@@ -190,7 +191,8 @@ func (f *Fleet) stir(n int32) {
 	case node.step == idle:
 	case node.step == tidying:
 		f.tidyChanged = true
-	case node.berth == nil || !f.mayJoin(n):
+		f.ReviewEpilogs(node.after)
+	case node.berth == nil || !f.isSound(n):
 		f.unberth(n)
 	}
 }
@@ -198,9 +200,7 @@ func (f *Fleet) stir(n int32) {
 func (f *Fleet) stirAll(p *peer) {
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.stir(int32(n))
-		if t := f.traces[f.pool.nodes[n].after]; t != nil {
-			f.reviewTraceSoon(t)
-		}
+		f.ReviewEpilogs(f.pool.nodes[n].after)
 	}
 }
 
@@ -208,7 +208,7 @@ func (f *Fleet) stirAll(p *peer) {
 func (f *Fleet) handBack(s *share) {
 	b := f.berthOf[s.run.ID]
 	for _, n := range s.row.Nodes {
-		if node := &f.pool.nodes[n]; b != nil && node.step == b.readyStep() && !s.started && f.mayJoin(n) {
+		if node := &f.pool.nodes[n]; b != nil && node.step == b.readyStep() && !s.started && f.isSound(n) {
 			f.berthNode(b, n)
 		} else {
 			if s.started {
@@ -221,69 +221,31 @@ func (f *Fleet) handBack(s *share) {
 
 // DismissLoose is called before the plan is brought up to date.
 func (f *Fleet) DismissLoose() {
-	f.putOff = slices.DeleteFunc(f.putOff, func(n int32) bool {
-		f.rejoinStageIn(n)
-		waits := f.awaitsLaterAttempt(n)
-		if !waits {
-			f.loose = append(f.loose, n)
-		}
-		return !waits
-	})
 	if len(f.loose) == 0 {
 		return
 	}
 	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
 		node := &f.pool.nodes[n]
-		f.rejoinStageIn(n)
-		if f.awaitsLaterAttempt(n) {
-			f.putOffEpilog(n)
-			return true
-		}
 		taken := node.share != nil && (node.step != used || !node.share.row.Kept || node.share.run.keptForScript() == core.Never)
 		return node.step == idle || node.step == tidying || node.berth != nil || taken || node.stray
 	})
 	f.loose = nil
 	for _, n := range loose {
 		node := &f.pool.nodes[n]
-		node.halted = f.leavesStageIn(n)
+		node.dismissed = true
 		// The rest of a prolog counts from its beginning.
 		node.inProlog = node.step == inProlog
 		if node.step, f.untidy[n], f.tidyChanged = tidying, true, true; !node.inProlog {
 			node.since = f.env.Now()
 		}
+		f.ReviewEpilogs(node.after)
 	}
 	f.byAgent(loose, func(p *peer, own []int32) {
 		// An inventory may have put one back in its berth.
 		if own = slices.DeleteFunc(own, func(n int32) bool { return f.pool.nodes[n].step != tidying }); len(own) > 0 {
-			f.sendDismissals(p, own)
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: own}}})
 		}
 	})
-}
-
-// sendDismissals gives an agent one order for each exit code of the scripts that last used some of its nodes, and one for the halted.
-func (f *Fleet) sendDismissals(p *peer, nodes []int32) {
-	byCode := map[int32][]int32{}
-	var halted []int32
-	for _, n := range nodes {
-		node, code := &f.pool.nodes[n], int32(0)
-		if node.halted {
-			halted = append(halted, n)
-			continue
-		}
-		if node.share != nil {
-			node.lastRun = node.share.run
-		}
-		if r := node.lastRun; r != nil && r.ID.Job == node.after {
-			code = r.Status.ExitCode
-		}
-		node.lastRun, byCode[code] = nil, append(byCode[code], n)
-	}
-	if halted != nil {
-		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: halted, Halt: true}}})
-	}
-	for _, code := range slices.Sorted(maps.Keys(byCode)) {
-		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: byCode[code], ExitCode: code}}})
-	}
 }
 
 // A TidyingNode has no job, and will be free once it is idle.
@@ -292,6 +254,8 @@ type TidyingNode struct {
 	// Since is when it began the prolog that it is still in, if InProlog is set, and otherwise its epilog.
 	Since    core.Time
 	InProlog bool
+	// Awaits is the job whose end its epilog must wait for, or zero.
+	Awaits uint64
 }
 
 // TidyingChanged reports whether Tidying may differ from what it last returned.
@@ -301,8 +265,12 @@ func (f *Fleet) TidyingChanged() bool { return f.tidyChanged }
 func (f *Fleet) Tidying() (nodes []TidyingNode) {
 	f.tidyChanged = false
 	for _, n := range slices.Sorted(maps.Keys(f.untidy)) {
-		if node := &f.pool.nodes[n]; f.mayJoin(n) {
-			nodes = append(nodes, TidyingNode{f.cluster.Nodes[n].Class, node.bin.lot, node.since, node.inProlog})
+		if node := &f.pool.nodes[n]; f.isSound(n) {
+			entry := TidyingNode{Class: f.cluster.Nodes[n].Class, Lot: node.bin.lot, Since: node.since, InProlog: node.inProlog}
+			if node.orderedAt == 0 {
+				entry.Awaits = node.after
+			}
+			nodes = append(nodes, entry)
 		}
 	}
 	return nodes
@@ -311,7 +279,7 @@ func (f *Fleet) Tidying() (nodes []TidyingNode) {
 // aside counts by class the nodes that are in service, and are kept from being free only by their step.
 func (f *Fleet) aside() []int32 {
 	counts := make([]int32, len(f.taken))
-	if len(f.berths)+len(f.untidy)+len(f.putOff) > 0 {
+	if len(f.berths)+len(f.untidy) > 0 {
 		for i, n := range f.cluster.Nodes {
 			if node := &f.pool.nodes[i]; node.step != idle && f.isSound(int32(i)) {
 				counts[n.Class]++

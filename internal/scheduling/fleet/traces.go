@@ -11,13 +11,10 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// epilogSilence is how long an epilog that has not begun is waited for once its agent is silent. That outlasts a restart of the agent.
-// A machine that is away for longer may run it at any later time, so no wait could be long enough.
-const epilogSilence = 30 * time.Second
-
-// A trace is what may be running for a job outside its runs: stage-ins, and the epilogs that follow its code.
+// A trace is what a job has outside its runs: berths, stage-ins that may be running, and the epilogs that are awaited.
 type trace struct {
 	job      uint64
+	berths   []*Berth
 	stageIns []*stageIn
 	epilogs  map[int32]bool
 	// saved has the nodes of those epilogs that a new leader would know of.
@@ -56,14 +53,7 @@ func (f *Fleet) StagesAstray(job uint64) bool {
 // Lingers reports whether that is so, or a node that the job has left is yet to end its epilog. Until
 // neither is, the job does not start again, and has not ended for those that wait for it.
 func (f *Fleet) Lingers(job uint64) bool {
-	if t := f.traces[job]; t != nil {
-		for n := range t.epilogs { //nolint:gocritic // any will do
-			if node := &f.pool.nodes[n]; node.berth == nil && (node.share == nil || node.share.row.Kept) && !f.awaitsLaterAttempt(n) {
-				return true
-			}
-		}
-	}
-	return f.StagesAstray(job)
+	return f.OwesEpilogs(job) && !f.underWay(job) || f.StagesAstray(job)
 }
 
 // AnyLingers reports whether that is so of any of some jobs.
@@ -100,10 +90,8 @@ func (f *Fleet) hearTraces(p *peer, n int32, steps *wire.NodeSteps, inventory bo
 	} else if inventory {
 		f.noteUnrecorded(n, steps)
 	}
-	if steps.GetStep() != used {
-		node.debt = nil
-	} else if steps.After != 0 && node.share == nil {
-		node.debt = &debt{attempt: steps.AfterAttempt, unstarted: steps.Unstarted}
+	if node.epilogDue = steps.GetEpilogDue(); steps.GetAfter() != node.after || steps.GetStep() != tidying || inventory && node.epilogDue {
+		node.orderedAt = 0
 	}
 	f.setAfter(n, steps.GetAfter())
 }
@@ -125,6 +113,7 @@ func (f *Fleet) setAfter(n int32, job uint64) {
 	}
 	if node.after, node.mayTidyFor = job, nil; job != 0 {
 		f.traceOf(job).epilogs[n] = true
+		f.epilogHost.OwesEpilogs(job, true)
 		f.reviewTraceSoon(f.traces[job])
 	}
 }
@@ -138,6 +127,7 @@ func (f *Fleet) buryTraces(p *peer) {
 
 func (f *Fleet) startTraces() {
 	for _, job := range slices.Sorted(maps.Keys(f.traces)) {
+		f.epilogHost.OwesEpilogs(job, f.OwesEpilogs(job))
 		f.reviewTraceSoon(f.traces[job])
 	}
 }
@@ -185,22 +175,21 @@ func (f *Fleet) reviewTrace(t *trace) {
 		t.unplaced = 0
 		f.env.Delete(unplacedKey(t.job))
 	}
+	next = min(next, f.orderEpilogs(t.job))
 	f.saveEpilogs(t)
+	f.epilogHost.OwesEpilogs(t.job, len(t.epilogs) > 0)
 	f.timers.Stop(&t.timer)
 	if next != core.Never {
 		f.timers.Set(&t.timer, next.Add(t.rest()), func() { f.reviewTrace(t) })
 	}
-	if len(t.stageIns)+len(t.epilogs) == 0 && t.unplaced == 0 {
+	if len(t.berths)+len(t.stageIns)+len(t.epilogs) == 0 && t.unplaced == 0 {
 		delete(f.traces, t.job)
 	}
 	if !f.StagesAstray(t.job) {
 		for _, b := range t.held {
 			b.changed()
 		}
-		t.held = nil
-	}
-	if !f.Lingers(t.job) {
-		f.left = append(f.left, t.job)
+		t.held, f.left = nil, append(f.left, t.job)
 	}
 }
 
@@ -237,17 +226,4 @@ func (f *Fleet) stageInStopped(g grant) core.Time {
 		return f.surelyAfter(f.ledSince, LongestUnheardStageIn)
 	}
 	return f.surelyAfter(g.at, stageFence)
-}
-
-// epilogAwaited returns until when a node's is, as things stand.
-func (f *Fleet) epilogAwaited(n int32) core.Time {
-	switch node, p := &f.pool.nodes[n], &f.agents[f.agentOf(n)-1]; {
-	case node.mayTidyFor != nil:
-		return f.ledSince.Add(f.cluster.Epilog.Limit + epilogSilence)
-	case node.step == tidying && (p.state == present || node.since < p.silentSince):
-		return node.since.Add(f.cluster.Epilog.Limit + epilogSilence)
-	case p.state != present:
-		return p.silentSince.Add(epilogSilence)
-	}
-	return core.Never
 }

@@ -245,6 +245,7 @@ func (w *world) failOver() {
 		h.hangUp()
 	}
 	w.fleet = New(w.env, w.cluster, nodeTimeout, w)
+	w.fleet.SetEpilogHost(w)
 	w.fleet.slice = w.slice
 	for _, key := range slices.Sorted(maps.Keys(w.env.disk)) {
 		if !key.Live() {
@@ -282,3 +283,6 @@ func (w *world) wantIdle() {
 		}
 	}
 }
+
+func (*world) MayRunEpilogs(uint64) (int32, bool) { return 0, true }
+func (*world) OwesEpilogs(uint64, bool)           {}

@@ -61,6 +61,11 @@ func (l *Lobby) RestartFence() { l.startFence() }
 // HasFence reports whether a restore's fence stands.
 func (l *Lobby) HasFence() bool { return l.fence.row != nil }
 
+// Predates reports whether a job may be from before the restore whose fence stands. Nothing tells for another scheduler's.
+func (l *Lobby) Predates(id uint64) bool {
+	return l.HasFence() && (core.GroupOf(id) != l.group || l.fence.covers(id))
+}
+
 // NoteDead takes an admin's word that some agents' machines run nothing.
 func (l *Lobby) NoteDead(agents []int32) {
 	if row := l.fence.row; row != nil {

@@ -14,7 +14,7 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-// leaveLobby follows finish. A workflow that was cancelled after go, has a fence or lingers, is dying
+// leaveLobby follows finish. A workflow that was cancelled after go, has a fence, lingers or is owed epilogs, is dying
 // until each child has said that nothing of it is left, and knows that. Until then its dependents wait, and it
 // counts against its array's throttle.
 func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
@@ -23,7 +23,7 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	attempt, groups := r.remains(w)
 	delete(r.behindLast, w.id)
 	forgetful := r.forgetfulOf(w, groups)
-	if groups == nil && !r.mayBeHidden(w.id, job, forgetful) {
+	if groups == nil && r.epilogs[w.id] == nil && !r.mayBeHidden(w.id, job, forgetful) {
 		r.lobby.Ended(w.id, job)
 		return
 	}
@@ -99,6 +99,10 @@ func (r *runner) gone(l *link, job uint64, attempt uint32) {
 
 // endIfGone reports whether nothing of it can be left anywhere.
 func (r *runner) endIfGone(d *rows.ParentDying) bool {
+	if r.epilogs[d.Job] != nil {
+		r.reviewEpilogsSoon(d.Job)
+		return false
+	}
 	if len(d.Groups) > 0 || r.mayBeHidden(d.Job, dyingForLobby(d), d.Forgetful) {
 		return false
 	}

@@ -36,13 +36,14 @@ func (n *negotiator) stepCommitted(w *workflow) {
 		n.wakeWaiters(w)
 	}
 	n.orderEviction(w)
+	n.releaseAfterEpilogs(w)
 	n.showProgress(w)
 	if !w.spec.FixedStart && !n.reached(w, lastMove(w.start())) {
 		n.negotiate(w)
 		return
 	}
 	n.dropRound(w)
-	if w.every((*part).ready) && n.inStep(w) {
+	if w.every((*part).ready) && n.inStep(w) && !n.epilogsMayRun(w.id) {
 		n.bounds.Started(w.id, w.start())
 		n.attempts.openGate(w)
 	}

@@ -145,7 +145,7 @@ func (p *Parent) archiveLacked(id uint64, spec *tuttiv1.JobSpec, submitted core.
 			dying.Groups = append(dying.Groups, f.link.number())
 		}
 	}
-	if dying.Groups != nil {
+	if dying.Groups != nil || p.epilogs[id] != nil {
 		p.running.dying[id] = dying
 		p.namesakes.set(spec.User, spec.Name, id, true)
 		p.env.Put(core.NumberKey(dyingTable, id), dying)

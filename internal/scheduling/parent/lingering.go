@@ -9,7 +9,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// An attempt that is over lingers on a cluster while a stage-in or an epilog of it may be running there. The child keeps
+// An attempt that is over lingers on a cluster while a stage-in of it, or a partner's epilog, may be running there. The child keeps
 // and reports it until it does not. Meanwhile the workflow keeps its place, and begins no round.
 
 // lingerPatience is how long a cluster that is out of reach is waited for. By then it has given up its holds, and their stage-ins are past their fences.
@@ -39,7 +39,7 @@ func (g *registry) lingering(w *workflow) (attempt uint32, groups []int32) {
 // mayLinger is the lobby's MayLinger.
 func (g *registry) mayLinger(id uint64) bool {
 	_, groups := g.lingering(g.live[id])
-	return len(groups) > 0
+	return len(groups) > 0 || g.epilogs[id] != nil
 }
 
 // lingersUntil returns when w stops waiting for an earlier attempt, if it hears no more.
@@ -92,6 +92,7 @@ func (r *runner) ceased(l *link, job uint64, attempt uint32) {
 		r.save(w)
 		r.show(w, core.Time(w.row.ShownStart), w.row.Reason)
 		r.wake(w)
+		r.reviewEpilogs(job)
 	}
 	if len(w.row.Lingering) == 0 {
 		delete(r.behindLast, job)

@@ -107,6 +107,7 @@ func (p *Parent) lose(l *link) {
 	}
 	l.open, l.closedAt = false, core.LostSince(p.env, l.peer())
 	p.endWalk(l)
+	p.running.reviewAllEpilogs()
 	p.agreeing.aimWithout(l)
 	for _, id := range p.activeOn(l) {
 		w := p.live[id]
@@ -129,6 +130,8 @@ func (p *Parent) hear(l *link, m *wire.ToParent) {
 		p.reconcile(l, body.Inventory)
 	case *wire.ToParent_Lacks:
 		p.takeLacks(l, body.Lacks)
+	case *wire.ToParent_EpilogDebts:
+		p.running.hearEpilogDebts(l, body.EpilogDebts)
 	case *wire.ToParent_Traits:
 		l.traits = body.Traits
 	case *wire.ToParent_Quote:

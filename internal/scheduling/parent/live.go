@@ -61,6 +61,7 @@ func (p *Parent) evict(w *workflow) {
 	p.counts[w.summary.State]--
 	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
+	p.running.reviewEpilogsSoon(w.id)
 	p.namesakes.set(w.asked.User, w.asked.Name, w.id, false)
 	p.agreeing.forget(w)
 	p.rights.forget(w)

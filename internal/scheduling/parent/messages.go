@@ -38,6 +38,7 @@ func (g *registry) sendRank(w *workflow, pt *part) {
 
 func (g *registry) commitMessage(w *workflow, pt *part) *wire.ToChild {
 	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Fallback: w.row.Fallback, Hope: w.hope}
+	commit.AfterEpilogs = g.epilogsMayRun(w.id)
 	if w.menu != nil && w.row.Acknowledged != 0 {
 		commit.Tasks = g.tasks(w, w.spec, pt)
 	}

@@ -31,6 +31,7 @@ import (
 const (
 	counterTable     = 'c'
 	dyingTable       = 'd'
+	epilogTable      = 'o'
 	lossTable        = 'l'
 	lienTable        = 'u'
 	reservationTable = 'v'
@@ -77,7 +78,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		active:   map[uint64]bool{},
 		unsure:   map[uint64]bool{},
 	}
-	g.rights, g.namesakes = newRights(), namesakes{}
+	g.rights, g.namesakes, g.epilogs = newRights(), namesakes{}, map[uint64]*epilogDebt{}
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
 	g.env = g.partners.Env()
@@ -104,6 +105,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 		return p.loadSearch(key, value)
 	case dyingTable:
 		return p.running.loadDying(key.Number(), value)
+	case epilogTable:
+		return p.loadEpilogs(key.Number(), value)
 	case lienTable:
 		return p.rights.loadLien(key.Number(), value)
 	case reservationTable:
@@ -201,6 +204,7 @@ func (p *Parent) Start() {
 	for _, r := range slices.Clone(p.reservations.list) {
 		p.followSlots(r)
 	}
+	p.running.reviewAllEpilogs()
 	p.startLiens()
 	p.partners.Start()
 	p.lobby.Start()

@@ -73,7 +73,7 @@ func (w *workflow) applyChanges() {
 				pt.wire.Limits[i] = max(limit, least)
 			}
 		} else if w.row.Limit != 0 {
-			pt.wire.Limit, pt.wire.Limits = int64(w.limit()), nil
+			pt.wire.Limit, pt.wire.Limits, pt.wire.Longest = int64(w.limit()), nil, min(pt.wire.Longest, int64(w.limit()))
 		}
 	}
 }

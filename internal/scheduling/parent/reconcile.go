@@ -49,6 +49,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	p.running.reconcileLosses(l, inventory)
 	p.running.reconcileDying(l, inventory)
 	p.running.reconcileLingering(l, inventory)
+	p.running.reviewAllEpilogs()
 	if inventory.RestoredAlone {
 		p.askForLateWord(l)
 	}

@@ -36,6 +36,7 @@ type registry struct {
 	roll   roll
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
 	losses    map[uint64][]*rows.ParentLoss
+	epilogs   map[uint64]*epilogDebt
 	rights    rights
 	namesakes namesakes
 

@@ -95,6 +95,7 @@ func (p *Parent) pressing(w *workflow) bool {
 }
 
 func (p *Parent) step(w *workflow) {
+	p.running.reviewEpilogs(w.id) // Before any new round.
 	w.recallAllParted()
 	for l := w.partedLink(); l != nil && p.live[w.id] == w; l = w.partedLink() {
 		if p.doWithout(w, l, l.parting.reason); p.live[w.id] != w {
@@ -131,6 +132,7 @@ func (p *Parent) step(w *workflow) {
 		p.agreeing.freeSlot(w)
 	}
 	p.answerSubmitters(w)
+	p.running.reviewEpilogs(w.id)
 	include(p.active, w.id, (w.decided() || w.spec.Book || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
 	include(p.unsure, w.id, w.unsure() && p.live[w.id] == w)
 }

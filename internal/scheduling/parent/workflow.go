@@ -107,6 +107,8 @@ type partState struct {
 	signalled uint32
 	// evictsFor is the revision for which it has been let evict.
 	evictsFor uint32
+	// toldOfEpilogs is the report that was answered with word that those have ended.
+	toldOfEpilogs *wire.Report
 	// toldPlaces is the revision of the last places.
 	toldPlaces uint32
 	cued       cued
@@ -156,8 +158,8 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		parts[i].wire.Pieces = append(parts[i].wire.Pieces, jobspec.WithoutScript(piece))
 	}
 	for _, pt := range parts {
-		if spec.Deadline != 0 {
-			pt.wire.Longest = int64(core.DurationOf(jobspec.LongestLimit(spec)))
+		if longest := int64(core.DurationOf(jobspec.LongestLimit(spec))); spec.Deadline != 0 || longest > pt.wire.Limit {
+			pt.wire.Longest = longest
 		}
 		for _, limit := range jobspec.Limits(spec, pt.wire.Pieces) {
 			pt.wire.Limits = append(pt.wire.Limits, int64(core.DurationOf(limit)))
@@ -196,7 +198,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	case jobspec.Finished(s.State):
 	case g.fencedLoss(w.id) != nil:
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(g.fenceOf(w.id))
-	case w.eligible() && g.lingers(w):
+	case w.eligible() && (g.lingers(w) || g.epilogsMayRun(w.id) && !w.decided()):
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Lingering
 	case w.eligible() && g.lobby.BehindFence(w.id) != "":
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, g.lobby.BehindFence(w.id)

@@ -22,6 +22,8 @@ type Margins struct {
 	Lead, Prolog, Tail time.Duration
 	// Grace is the part of the tail that is the job's own.
 	Grace time.Duration
+	// Waits is set if its nodes stay the job's until that has ended everywhere, since their epilogs must wait for that.
+	Waits bool
 }
 
 // Margins returns those that the entry is planned with.
@@ -64,13 +66,19 @@ func (q *Queue) MarginsFor(e *Entry) (m Margins) {
 	for i := 0; q.margins != nil && i < len(e.Needs); i++ {
 		for _, class := range e.Needs[i].Classes {
 			m.Prolog, m.Tail = max(m.Prolog, q.margins[class].Prolog), max(m.Tail, q.margins[class].Tail)
+			m.Waits = m.Waits || q.margins[class].Waits
 		}
 	}
 	m.Grace = e.Margins().Grace
-	m.Tail += m.Grace
+	if m.Tail += m.Grace; m.Waits && e.part != nil && !IsGuest(e.part.spec) {
+		m.Tail += time.Duration(max(0, e.part.spec.Longest-e.part.spec.Limit))
+	}
 	m.Lead = m.Prolog + e.Margins().Lead - e.Margins().Prolog
 	return m
 }
+
+// IsGuest reports whether a part is of a partner's workflow. It then has an id of its own, which no other part shares.
+func IsGuest(part *wire.Part) bool { return part.Order != nil && part.AllPieces == 0 }
 
 // allow lengthens an entry that has just been described.
 func (q *Queue) allow(e *Entry) {

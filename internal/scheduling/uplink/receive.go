@@ -56,6 +56,10 @@ func (l *Link) Receive(m *wire.ToChild) {
 		if l.Reserve != nil {
 			l.Reserve(body.Reserve)
 		}
+	case *wire.ToChild_AllowEpilogs:
+		if l.AllowEpilogs != nil {
+			l.AllowEpilogs(body.AllowEpilogs)
+		}
 	case *wire.ToChild_Watched:
 		l.queue.Watched()
 	case *wire.ToChild_Withdraw:

@@ -13,8 +13,9 @@ var parent = core.Peer{Group: core.ParentGroup}
 
 // A Link lasts for one leader's term, through any number of sessions.
 type Link struct {
-	// Reserve takes the message of that name. Only Tutti's own clusters have it.
-	Reserve func(*wire.Reserve)
+	// These take the messages of the same names. Only Tutti's own clusters have them.
+	Reserve      func(*wire.Reserve)
+	AllowEpilogs func(*wire.EpilogDebt)
 
 	env    core.SchedulerEnv
 	timers *timers.Queue

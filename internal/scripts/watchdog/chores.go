@@ -76,11 +76,7 @@ func (s *Scripts) OpenChores(dir string, cluster *site.Cluster, log *slog.Logger
 			if owed.End != nil && owed.Boot != s.boot {
 				owed.End.Rebooted = true
 			}
-			if begun := f.has(choreFolders[owed.Kind]); begun && !c.Has(owed.Kind) {
-				owed.Job.Task = nil
-			} else if begun {
-				owed.End = cmp.Or(owed.End, &wire.ShareState{})
-			}
+			owed.Begun = f.has(choreFolders[owed.Kind])
 			c.owed = append(c.owed, owed)
 		}
 	}
@@ -143,16 +139,10 @@ func (c *Chores) Owed() []*wire.Chore { return c.owed }
 
 // Owe implements agent.Chores.
 func (c *Chores) Owe(epilog *wire.Chore) {
-	job := epilog.Job
 	epilog = proto.CloneOf(epilog)
 	epilog.Job.Task.Script, epilog.Boot = nil, c.scripts.boot
-	inherited := slices.ContainsFunc(c.owed, func(owed *wire.Chore) bool { return owed.Job == job })
 	c.inTurn(epilog.Node, func(f folder) {
-		var err error
-		if !inherited { // That one may be running.
-			err = os.RemoveAll(f.path(choreFolders[epilog.Kind]))
-		}
-		if err = cmp.Or(err, f.write(owedFile, epilog, true)); err != nil {
+		if err := cmp.Or(os.RemoveAll(f.path(choreFolders[epilog.Kind])), f.write(owedFile, epilog, true)); err != nil {
 			c.log.Warn("an epilog may be forgotten if the agent restarts", "node", epilog.Node, "cause", err)
 		}
 	}, func() {})
@@ -194,31 +184,47 @@ func (c *Chores) Run(chore *wire.Chore, done func(trouble string)) {
 
 // runProgram leaves no record of a prolog or an epilog but its failure.
 func (c *Chores) runProgram(f folder, chore *wire.Chore) (words string) {
-	run, what := programRun{folder: folder(f.path(choreFolders[chore.Kind]))}, agent.PrologFailed
-	if slices.Contains(c.owed, chore) {
-		if said := run.await(); f.has(awaitedFile) {
-			words = said
-		}
-	} else {
-		env := jobenv.OfProlog(chore, c.cluster.Name, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
-		run = newProgramRun(string(run.folder), c.program(chore.Kind), env)
-		if chore.Kind == wire.Chore_KIND_PROLOG {
-			run.discard()
-			_ = f.write(awaitedFile, &wire.Chore{}, false) // This agent awaits it all the same.
-			words = run.finish(c.log)
-		} else {
-			words, what = run.insist(c.log), agent.EpilogFailed
-		}
+	run, what := programRun{folder: folder(f.path(choreFolders[chore.Kind]))}, agent.EpilogFailed
+	if chore.Kind == wire.Chore_KIND_PROLOG {
+		what = agent.PrologFailed
 	}
-	if words != "" {
+	switch {
+	case chore.Begun:
+		if report := run.await(); c.Has(chore.Kind) {
+			if words = report.Words; !report.Ended {
+				words = agent.NotBegun
+			}
+		}
+	case slices.Contains(c.owed, chore):
+		if report := run.await(); f.has(awaitedFile) {
+			words = report.Words
+		}
+	case chore.Kind == wire.Chore_KIND_PROLOG:
+		run.discard()
+		_ = f.write(awaitedFile, &wire.Chore{}, false) // This agent awaits it all the same.
+		words = c.runOf(run.folder, chore).finish(c.log)
+	default:
+		words = c.runOf(run.folder, chore).insist(c.log)
+	}
+	if words != "" && words != agent.NotBegun {
 		_ = f.write(troubleFile, &wire.Trouble{Reason: what + words}, true) // This agent tells of it all the same.
 	}
-	if chore.Kind == wire.Chore_KIND_EPILOG {
-		_ = os.Remove(f.path(owedFile)) // If it stays, the next agent runs the epilog again.
+	if chore.Kind == wire.Chore_KIND_EPILOG && words != agent.NotBegun {
+		_ = os.Remove(f.path(owedFile)) // If it stays, the epilog is run again.
 	}
 	run.discard()
 	_ = os.Remove(f.path(awaitedFile)) // It means nothing without the record.
 	return words
+}
+
+func (c *Chores) runOf(dir folder, chore *wire.Chore) programRun {
+	env := jobenv.OfProlog(chore, c.cluster.Name, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
+	if chore.Kind == wire.Chore_KIND_EPILOG && c.cluster.NodeEpilog {
+		env = jobenv.WithoutIDs(env)
+	}
+	run := newProgramRun(string(dir), c.program(chore.Kind), env)
+	run.spec.StartBy = chore.StartBy
+	return run
 }
 
 // Stop implements agent.Chores.

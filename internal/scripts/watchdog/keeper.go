@@ -12,6 +12,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/text/units"
 )
 
@@ -58,7 +59,7 @@ func (k *keeper) run(told <-chan os.Signal) (output []byte, _ error) {
 		return nil, err
 	}
 	if by := core.Time(k.spec.StartBy); by != 0 && Now() > by {
-		return nil, errors.New("it was too late to start it")
+		return nil, errors.New(agent.NotBegun)
 	}
 	said, say, err := os.Pipe()
 	if err != nil {

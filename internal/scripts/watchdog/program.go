@@ -84,14 +84,14 @@ func (r programRun) insist(log *slog.Logger) string {
 	return r.conclude(log, report, err)
 }
 
-// await returns the last words of a run that an earlier agent began. One that was cut off has none.
-func (r programRun) await() string {
+// await returns the report of a run that an earlier agent began. That of one which was cut off is empty.
+func (r programRun) await() *rows.ProgramReport {
 	lock, err := r.lock()
 	if err != nil {
-		return ""
+		return &rows.ProgramReport{}
 	}
 	defer lock.Close()
-	return r.lastReport().Words
+	return r.lastReport()
 }
 
 func (r programRun) conclude(log *slog.Logger, report *rows.ProgramReport, err error) string {
