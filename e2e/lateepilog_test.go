@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -51,15 +50,15 @@ func TestAnEpilogWithNoPrologIsToldTheSameOnEveryMachine(t *testing.T) {
 }
 
 func TestTheEpilogOfAMachineThatWasLostInItsPrologWaitsForTheJob(t *testing.T) {
-	check(t, loseInProlog(t, func(s *site, node string) func() error { return must(s.Kill(s.agentOf(node)))(t) }, func(*site) { time.Sleep(2 * time.Second) }))
+	check(t, loseInProlog(t, func(s *site, node string) func() error { return must(s.Kill(s.agentOf(node)))(t) }))
 }
 
-func TestKnownAMachineThatWasCutOffInItsPrologRunsItsEpilogBesideTheJob(t *testing.T) {
-	knownbug.Expect(t, "F34", loseInProlog(t, func(s *site, node string) func() error { return must(s.Isolate(s.agentOf(node)))(t) }, func(s *site) { s.awaitLog(1) }))
+func TestTheEpilogOfAMachineThatWasCutOffInItsPrologWaitsForTheJob(t *testing.T) {
+	check(t, loseInProlog(t, func(s *site, node string) func() error { return must(s.Isolate(s.agentOf(node)))(t) }))
 }
 
 // loseInProlog has a machine return once its job runs elsewhere, and reports an epilog that comes before the job's end.
-func loseInProlog(t *testing.T, lose func(s *site, node string) (revive func() error), meanwhile func(*site)) error {
+func loseInProlog(t *testing.T, lose func(s *site, node string) (revive func() error)) error {
 	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
 		"prolog": "mkdir once || exit 0; echo $SLURMD_NODENAME > node\n" + awaitFile("began"), "epilog": "echo tidies >> log",
 	})
@@ -69,7 +68,7 @@ func loseInProlog(t *testing.T, lose func(s *site, node string) (revive func() e
 	s.read("began")
 	check(t, revive())
 	s.eventually("its return", func() bool { return !strings.Contains(s.typed("sinfo -h -o %T -n "+node), "down") })
-	meanwhile(s)
+	time.Sleep(2 * time.Second)
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	if log := s.awaitLog(3); log[0] != "ends" {
@@ -96,23 +95,14 @@ func TestTheEpilogOfAnAgentThatRestartsInAPrologWaitsForTheJob(t *testing.T) {
 	s.wantLog("runs", "tidies")
 }
 
-// With no other node free the epilog cannot wait. One that comes free meanwhile must not have its prolog undone.
-func TestAJobThatNeedsTheNodeWhoseAgentRestartedInAPrologWaitsForItsEpilog(t *testing.T) {
-	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
-		"prolog": "[ $SLURM_JOB_NAME = ours ] || exit 0\nif mkdir once; then echo $SLURMD_NODENAME > node\n" + awaitFile("back") + "else echo prepares >> log; fi",
-		"epilog": "[ $SLURM_JOB_NAME = ours ] || exit 0\ntouch tidying\n" + awaitFile("freed") + "echo tidied >> log",
-	})
-	other := s.running(s.spec(3, time.Hour, awaitFile("tidying"))).Summary.Id
-	spec := s.spec(1, time.Hour, "echo runs >> log")
-	spec.Name = "ours"
-	id := s.submit(spec).Id
-	check(t, must(s.Kill(s.agentOf(s.read("node"))))(t)())
+func TestANodeWhoseAgentRestartedInAPrologRejoinsAJobThatHasNoOther(t *testing.T) {
+	s := newSiteWithPrograms(t, loneNodeSite, "", map[string]string{"prolog": "echo prepares >> log\n" + awaitFile("back"), "epilog": "echo tidies >> log"})
+	id := s.submit(s.spec(1, time.Hour, "echo runs >> log")).Id
+	s.awaitLog(1)
+	s.restartAgentOf("ash1")
 	s.touch("back")
-	s.finish(other, tuttiv1.State_STATE_COMPLETED)
-	time.Sleep(2 * time.Second)
-	s.touch("freed")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	s.wantLog("tidied", "prepares", "runs", "tidied")
+	s.wantLog("prepares", "prepares", "runs", "tidies")
 }
 
 // sharedFolder has programs that make a job's folder where all nodes see it, and remove it.
@@ -164,13 +154,12 @@ func TestANodeThatLeavesAStageInKeepsItsEpilogUntilTheJobHasEnded(t *testing.T) 
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// A node that has not staged in removes nothing, since a spare tidies at the start.
 			s := newSiteWithPrograms(t, machinesSite, "", map[string]string{
-				"prolog": "mkdir -p shared", "epilog": "rm used-$SLURMD_NODENAME || exit 0; rm -rf shared; touch tidied-$SLURMD_NODENAME",
+				"prolog": "mkdir -p shared", "epilog": "rm -rf shared; touch tidied-$SLURMD_NODENAME",
 			})
 			spec := s.spec(c.pieces[0], time.Minute, "cat shared/0 shared/1")
 			spec.ForParent = c.workflow
-			spec = withStageIn(spec, "touch shared/$SLURM_NODEID used-$SLURMD_NODENAME; echo $PPID > watchdog$SLURM_NODEID\n"+
+			spec = withStageIn(spec, "touch shared/$SLURM_NODEID; echo $PPID > watchdog$SLURM_NODEID\n"+
 				"echo $SLURMD_NODENAME > staged$SLURM_NODEID\n"+awaitFile("go"))
 			for _, nodes := range c.pieces[1:] {
 				spec.Pieces = append(spec.Pieces, s.spec(nodes, time.Minute, "true").Pieces[0])
@@ -206,4 +195,28 @@ func TestANodeOfAPieceWithNoStageInReturnsToItWhileAnotherStagesIn(t *testing.T)
 	if s.typed("ls staged0") == "staged0" {
 		t.Error("the other piece was staged in again")
 	}
+}
+
+func TestANodeWhoseSecondPrologFailsLeavesWhatTheOthersHaveStaged(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"prolog": "mkdir -p shared; ! rm sick-$SLURMD_NODENAME", "epilog": "rm -rf shared"})
+	spec := s.spec(4, time.Minute, "cd shared && cat 0 1 2 3")
+	spec.ForParent = true
+	id := s.submit(withStageIn(spec, "touch shared/$SLURM_NODEID; echo yes > staged$SLURM_NODEID\n"+awaitFile("go"))).Id
+	for number := range 4 {
+		s.read(fmt.Sprint("staged", number))
+	}
+	s.touch("sick-ash4")
+	s.restartAgentOf("ash4")
+	s.eventually("its drain", func() bool { return strings.Contains(s.typed("sinfo -R"), "ash4") })
+	s.wantTyped("tutti resume ash4", "ash4")
+	s.touch("go")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestANodeEpilogIsToldNoJobAndWaitsForNone(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"prolog": "true", "node_epilog": "echo $SLURM_JOB_ID $SLURM_JOBID $TUTTI_JOB_ID >> log"})
+	spec := s.spec(1, time.Hour, "sleep 600")
+	spec.ForParent = true
+	s.running(spec)
+	s.wantLog("0 0 0", "0 0 0") // These are its spares'.
 }

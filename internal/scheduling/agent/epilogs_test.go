@@ -29,7 +29,7 @@ func (p *programs) Run(chore *wire.Chore, done func(string)) {
 	}
 }
 
-func TestASlicesEpilogWaitsUntilItsJobHasLeftTheMachine(t *testing.T) {
+func TestAnEpilogBeginsOnlyOnATimelyOrderForANodeThatHasLeftItsJob(t *testing.T) {
 	config, err := site.Parse("site.toml", []byte("name = 's'\n[[cluster]]\nname = 'a'\nnodes = [{names = 'g', cpus = 2, memory = '8G', slices = 2}]\n"))
 	if err != nil {
 		t.Fatal(err)
@@ -42,11 +42,22 @@ func TestASlicesEpilogWaitsUntilItsJobHasLeftTheMachine(t *testing.T) {
 	for _, done := range p.running {
 		done("")
 	}
-	for node, want := range [][]string{nil, {"g-slice1", "g-slice2"}} {
-		r.order(&wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: []int32{int32(node)}}}})
-		if got := slices.Sorted(slices.Values(p.tidied)); !slices.Equal(got, want) {
-			t.Errorf("with %d dismissed, epilogs have begun on %q", node+1, got)
+	r.order(&wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: []int32{0}}}})
+	now := int64(r.env.Now())
+	for name, order := range map[string]*wire.RunEpilogs{
+		"for another job":       {Job: 8, Nodes: []int32{0}},
+		"that has lapsed":       {Job: 7, Nodes: []int32{0}, StartBy: now - 1},
+		"for a node of the job": {Job: 7, Nodes: []int32{1}},
+	} {
+		if r.order(&wire.ToAgent{Body: &wire.ToAgent_RunEpilogs{RunEpilogs: order}}); p.tidied != nil {
+			t.Fatalf("after an order %s, epilogs have begun on %q", name, p.tidied)
 		}
+	}
+	for range 2 {
+		r.order(&wire.ToAgent{Body: &wire.ToAgent_RunEpilogs{RunEpilogs: &wire.RunEpilogs{Job: 7, Nodes: []int32{0}, StartBy: now + 1}}})
+	}
+	if !slices.Equal(p.tidied, []string{"g-slice1"}) {
+		t.Errorf("epilogs have begun on %q", p.tidied)
 	}
 }
 

@@ -5,12 +5,11 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 )
 
-func TestKnownADependentStartsDuringAnEpilogThatOutlastsARestoresFence(t *testing.T) {
+func TestADependentWaitsForAnEpilogThatOutlastsARestoresFence(t *testing.T) {
 	t.Parallel()
 	text := "name = 'stage'\n"
 	for _, name := range groups[1:] {
@@ -28,13 +27,5 @@ func TestKnownADependentStartsDuringAnEpilogThatOutlastsARestoresFence(t *testin
 	s.RunUntil(5)
 	spec := &tuttiv1.JobSpec{User: "ann", Limit: 10, Pieces: append(scriptOn("a"), scriptOn("b")...)}
 	next := s.afterAny(ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id)
-	s.RunUntil(1000)
-	var wrong error
-	switch start := ask[*tuttiv1.GetResponse](s, "c", next).Job.Summary.Start - s.Zero().Seconds(); {
-	case start < 700:
-		t.Fatalf("the dependent did not start after the fence, but at %.0f s", start)
-	case start < 900:
-		wrong = fmt.Errorf("the dependent started at %.0f s, during an epilog of 900 s", start)
-	}
-	knownbug.Expect(t, "T40-7", wrong)
+	s.wantStartOnC(next, 900, 920)
 }

@@ -1,0 +1,193 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
+)
+
+// withEpilogs gives each of the four machines of a, b and c a prolog of 5 s and an epilog of so many.
+func withEpilogs(t *testing.T, seconds float64) *stage {
+	line := prolog("a[1-4],b[1-4],c[1-4]", 5, 5)
+	line.Epilog = []float64{seconds, seconds}
+	return newStage(t, 4, sim.Options{Full: true}, line)
+}
+
+// wantEpilogsApart checks that none of a job's epilogs ran beside its prologs that passed, its stage-ins or its runs, or
+// between those and the run that they were for. Each node that had a prolog must have had an epilog since.
+func (r result) wantEpilogsApart(id string) {
+	r.t.Helper()
+	others := func(c record.Chore) bool { return c.ID != id }
+	epilogs, before := slices.DeleteFunc(slices.Clone(r.Epilogs), others), slices.DeleteFunc(slices.Concat(r.Prepares, r.Stages), others)
+	for _, run := range r.runs(id) {
+		from := run.Start
+		for _, c := range before {
+			if c.OK && c.Attempt == run.Attempt && c.Start < from && shareANode(c.Nodes, run.Nodes) {
+				from = c.Start
+			}
+		}
+		for _, e := range epilogs {
+			if e.Start < endOf(run)-0.001 && (e.End == nil || *e.End > from) {
+				r.t.Errorf("%s had an epilog on %s at %.3f, and had %s from %.3f to %.3f", id, e.Nodes, e.Start, run.Nodes, from, endOf(run))
+			}
+		}
+	}
+	for _, c := range before {
+		nodes, _ := hostlist.Expand(c.Nodes)
+		for _, node := range nodes {
+			if !slices.ContainsFunc(epilogs, func(e record.Chore) bool { return e.Start >= c.Start && shareANode(e.Nodes, node) }) {
+				r.t.Errorf("%s had no epilog on %s after %.3f", id, node, c.Start)
+			}
+		}
+	}
+}
+
+// toItsLimits has each piece complete at its own.
+func toItsLimits(line *trace.Line) *trace.Line {
+	line.Runtime = nil
+	return line
+}
+
+func shareANode(a, b string) bool {
+	these, _ := hostlist.Expand(a)
+	those, _ := hostlist.Expand(b)
+	return slices.ContainsFunc(these, func(node string) bool { return slices.Contains(those, node) })
+}
+
+func TestNoEpilogRunsBesideAWorkflowOnIdleClusters(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("w", "ann", 100, on("a", 1), on("b", 1)))
+	s.send(20, job("rest", "bob", 10, on("a", 3)))
+	r := s.finish(200)
+	r.wantEpilogsApart("w")
+	r.wantStart("rest", 25, 26)
+}
+
+func TestANodeThatIsOnlyTimedKeepsItsEpilogUntilTheJobHasEnded(t *testing.T) {
+	line := prolog("a[1-3]", 5, 5)
+	line.Epilog = []float64{1, 1}
+	s := withARareKind(t, line)
+	s.send(1, job("short", "ann", 60, on("a", 1)))
+	s.send(100, job("long", "ann", hour, on("a", 1)))
+	r := s.finish(2 * hour)
+	r.wantEpilogsApart("short")
+	for id, want := range map[string]bool{"short": true, "long": false} {
+		if timed := slices.ContainsFunc(r.Prepares, func(c record.Chore) bool { return c.ID == id && shareANode(c.Nodes, "a3") }); timed != want {
+			t.Errorf("a3 was timed beside %s: %v", id, timed)
+		}
+	}
+}
+
+func TestANodeThatFailsOrOutlastsItsPrologKeepsItsEpilogUntilTheJobHasEnded(t *testing.T) {
+	for _, how := range []string{"prolog", "hang"} {
+		t.Run(how, func(t *testing.T) {
+			eachKind(t, func(t *testing.T, partners []trace.Piece) {
+				s := withEpilogs(t, 2)
+				s.send(0, ailing("a1", how))
+				s.send(1, job("j", "ann", 1000, append([]trace.Piece{on("a", 2)}, partners...)...))
+				r := s.finish(1200)
+				r.wantNoFalseStart("j")
+				r.wantEpilogsApart("j")
+			})
+		})
+	}
+}
+
+// The plan knows that the nodes stay, so it promises them to nobody meanwhile.
+func TestAPieceThatEndsEarlyKeepsItsNodesUntilItsPartnersHaveEnded(t *testing.T) {
+	for _, partner := range []string{"a", "b"} {
+		t.Run("beside one on "+partner, func(t *testing.T) {
+			s := withEpilogs(t, 2)
+			s.send(1, job("lesson", "tom", 1, on("a", 4), on("b", 4), on("c", 4)))
+			early := on("a", 3)
+			early.Limit = 10
+			s.send(20, toItsLimits(job("w", "ann", 300, early, on(partner, 1))))
+			s.send(28, fixed(job("next", "bob", 10, on("a", 3), on("c", 1))))
+			r := s.finish(1500)
+			r.wantCompleted("w", "next")
+			r.wantEpilogsApart("w")
+			r.wantNoFalseStart("next")
+			r.wantAppointmentsKept()
+		})
+	}
+}
+
+func TestAStartThatIsAgreedAgainWaitsForTheEpilogsOfTheLast(t *testing.T) {
+	s := withEpilogs(t, 20)
+	s.send(1, job("w", "ann", 60, on("a", 1), on("b", 1)))
+	s.send(3, &trace.Line{Update: "w", Gates: trace.Gates{Held: new(true)}})
+	s.send(3.5, &trace.Line{Update: "w", Gates: trace.Gates{Held: new(false)}})
+	r := s.finish(200)
+	r.wantStart("w", 31, 33)
+	r.wantEpilogsApart("w")
+}
+
+// Its room is kept at once, and only its prologs wait, on every cluster.
+func TestAFallBackWaitsForEpilogsAndKeepsItsStart(t *testing.T) {
+	s := withEpilogs(t, 60)
+	slow := prolog("a[1-4]", 5, 5)
+	slow.Epilog = []float64{90, 90}
+	s.send(0, slow)
+	s.send(1, ailing("a1", trace.Launch))
+	s.send(2, job("w", "ann", 60, on("a", 1), on("b", 1)))
+	r := s.finish(1000)
+	r.wantCompleted("w")
+	if first, next := r.Promises[0], r.Promises[slices.IndexFunc(r.Promises, func(p record.Promise) bool { return p.Attempt == 2 })]; next.Start != first.Start || next.At > 15 {
+		t.Errorf("it was promised %+v, and then %+v", first, next)
+	}
+	for _, e := range r.Epilogs {
+		for _, c := range r.Prepares {
+			if c.Attempt > e.Attempt && c.Start < *e.End {
+				t.Errorf("a prolog began on %s at %.1f, before the epilog on %s had ended", c.Nodes, c.Start, e.Nodes)
+			}
+		}
+	}
+}
+
+func TestTheEpilogOfAMachineThatReturnsWaitsForAnAttemptOnAnotherCluster(t *testing.T) {
+	s := withEpilogs(t, 2)
+	either := on("a", 4)
+	either.Or = []trace.Piece{on("b", 4)}
+	s.send(1, job("w", "ann", 1500, either))
+	s.RunUntil(20)
+	s.silence(trace.Isolate, "a1", 1000)
+	r := s.finish(3000)
+	if runs := r.runs("w"); runs[len(runs)-1].Cluster != "b" || runs[len(runs)-1].Start > 1000 {
+		t.Fatalf("want it running on b when a1 returns, got %+v", runs)
+	}
+	last := r.Epilogs[slices.IndexFunc(r.Epilogs, func(e record.Chore) bool { return e.Nodes == "a1" })]
+	if runs := r.runs("w"); last.Start < endOf(runs[len(runs)-1]) {
+		t.Errorf("a1 ran its epilog at %.1f, beside %+v", last.Start, runs[len(runs)-1])
+	}
+}
+
+func TestAnEpilogWaitsForAPartnerWhileItsClusterIsCutFromTheParent(t *testing.T) {
+	s := withEpilogs(t, 2)
+	early := on("a", 1)
+	early.Limit = 10
+	s.send(1, toItsLimits(job("w", "ann", 200, early, on("b", 1))))
+	s.send(30, fault(trace.Isolate, "a", trace.WholeCluster, 100))
+	s.send(150, fault(trace.Kill, parent, trace.Leader, 5))
+	s.send(170, fault(trace.Kill, "a", trace.Leader, 5))
+	r := s.finish(300)
+	r.wantCompleted("w")
+	r.wantEpilogsApart("w")
+}
+
+// Nothing tells how such a job has ended, but nothing of it can be running for long.
+func TestTheOtherNodesOfAJobInDoubtComeFreeOnceItHasSurelyStopped(t *testing.T) {
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		s := withEpilogs(t, 2)
+		j := job("j", "ann", 300, append([]trace.Piece{on("a", 4)}, partners...)...)
+		j.NoRequeue = true
+		s.send(1, j)
+		s.send(10, job("next", "bob", 10, on("a", 3)))
+		s.RunUntil(20)
+		s.silence(trace.Die, "a1", 0)
+		s.wantAt(1500, "next", completed)
+	})
+}
