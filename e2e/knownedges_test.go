@@ -23,4 +23,3 @@ func TestKnownAHungTryOfReadyKeepsItsNodesAfterItsScriptsExit(t *testing.T) {
 	}
 	knownbug.Expect(t, "T26-7", wrong)
 }
-
