@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/watchdog"
 )
@@ -136,9 +137,10 @@ func (s *guardedScripts) followScript() {
 	}
 	if s.stopped == 0 && (ended || s.state.Stopped != 0) {
 		s.openInquest()
-		if !ended {
-			s.stopTasks()
-		}
+	}
+	if s.stopped != 0 && !ended && !s.terminating && !agent.Deferring(s.state) {
+		s.terminating = true
+		s.stopTasks()
 	}
 	if ended && s.sweepBy == 0 {
 		s.sweepBy = watchdog.Now().Add(sweepTime)

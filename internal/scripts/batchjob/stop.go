@@ -20,8 +20,8 @@ type stop struct {
 	// heeding counts the questions to Slurm about a SIGTERM that are under way, and heeded is when the first began.
 	heeding int
 	heeded  core.Time
-	// hurried is set once the grace has been cut short.
-	hurried bool
+	// hurried is set once the grace has been cut short, and terminating once the tasks are to have their SIGTERM.
+	hurried, terminating bool
 }
 
 // heed finds what a SIGTERM meant, and then has the loop go on.
@@ -76,7 +76,7 @@ func (s *guardedScripts) stopTasks() {
 		case s.exitedByItself():
 			s.terminateStepsBefore(s.stopped.Add(watchdog.SlurmsTurn)) // What it has left goes on unwarned until then.
 		default:
-			s.terminateStepsBefore(s.stopped)
+			s.terminateStepsBefore(max(s.stopped, core.Time(s.state.TerminatedAt)))
 		}
 	}
 	if s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !s.state.Killed {
