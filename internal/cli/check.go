@@ -77,6 +77,8 @@ type checkedJSON struct {
 	After       string        `json:"after,omitempty"`
 	Held        bool          `json:"held,omitempty"`
 	NoRequeue   bool          `json:"no_requeue,omitempty"`
+	RetryOn     []int32       `json:"retry_on,omitempty"`
+	Retries     int32         `json:"retries,omitempty"`
 	Comment     string        `json:"comment,omitempty"`
 	Dir         string        `json:"dir,omitempty"`
 	Output      string        `json:"output,omitempty"`
@@ -89,7 +91,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	job := checkedJSON{
 		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
 		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment, Book: spec.Book,
-		Deadline: spec.Deadline, Reservation: spec.Reservation, Urgent: spec.Urgent, Preemptible: spec.Preemptible,
+		Deadline: spec.Deadline, Reservation: spec.Reservation, Urgent: spec.Urgent, Preemptible: spec.Preemptible, RetryOn: spec.RetryOn, Retries: spec.Retries,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
@@ -114,6 +116,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	sheet.addIf(spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))
 	sheet.addIf(job.Held, "Held", "yes")
 	sheet.addIf(job.NoRequeue, "Requeue", "no")
+	sheet.addIf(len(spec.RetryOn) > 0, "Retries", jobspec.DescribeRetries(spec))
 	sheet.addPieces(&tuttiv1.Job{Spec: spec})
 	return sheet.Print(v.stdout)
 }

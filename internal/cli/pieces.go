@@ -64,6 +64,7 @@ func (v *userVerb) callPieces(ctx context.Context, args []string, done string, c
 // addRole says how a piece stands to the others. Run may be nil.
 func (s jobSheet) addRole(piece *tuttiv1.Piece, run *tuttiv1.PieceRun) {
 	s.addIf(piece.Service, "  Service", "stopped once the other pieces have ended")
+	s.addIf(piece.ServiceExit != 0, "  On error", jobspec.ServiceExitWord(piece.ServiceExit))
 	s.addIf(piece.World, "  World", "its srun shares one MPI world with other pieces")
 	needs := strings.Join(piece.Needs, ", ")
 	if run.GetWaiting() && run.Ended != 0 {

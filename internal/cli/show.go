@@ -81,6 +81,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec.GetBegin() != 0, "Not before", showTime(spec.GetBegin()))
 	s.addIf(len(spec.GetAfter()) > 0, "After", jobspec.FormatAfter(spec.GetAfter()...))
 	s.addIf(spec.GetNoRequeue(), "Requeue", "no")
+	s.addIf(len(spec.GetRetryOn()) > 0, "Retries", jobspec.DescribeRetries(spec))
 	s.addIf(spec != nil && spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))
 	s.addStart(summary)
 	s.addIf(spec.GetBook(), "Booking", "yes")

@@ -35,6 +35,7 @@ type specFlags struct {
 	command, output, folder string
 	cleanEnv                bool
 	warning                 *tuttiv1.Warning
+	serviceExit             tuttiv1.ServiceExit
 	// slurm is what the script's #SBATCH lines came to, if it has any.
 	slurm sbatch.Job
 	// given has what was typed for the flags with a syntax of their own, and the files that have been read.
@@ -86,6 +87,20 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.BoolVar(&f.job.KeepWaiting, "keep-waiting", false, "wait on, and not be cancelled, if one of those can never be met")
 	set.BoolVar(&f.job.Held, "hold", false, "do not start until 'tutti release'")
 	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "run at most once, even if a node is lost")
+	retryOn := func(text string) (_ string, err error) {
+		f.job.RetryOn, err = jobspec.ParseExitCodes(text)
+		return text, err
+	}
+	set.Var(typedFlag[string]{new(string), retryOn, nil}, "retry-on", "requeue the job if it fails with one of these exit `codes`, as 75,128-255")
+	retries := func(text string) (int32, error) {
+		n, err := jobfile.ParseCount(text)
+		if err == nil && n == 0 {
+			err = errors.New("give at least 1, or leave out --retry-on")
+		}
+		return n, err
+	}
+	set.Var(typedFlag[int32]{&f.job.Retries, retries, nil}, "retries", "the greatest `count` of those requeues (default 3)")
+	set.Var(typedFlag[tuttiv1.ServiceExit]{&f.serviceExit, jobspec.ParseServiceExit, nil}, "service-exit", "`what` an error of a workflow's services means: fail, or ignore")
 	set.Var(typedFlag[*tuttiv1.Warning]{&f.warning, jobspec.ParseWarning, nil}, "signal", "send a `signal` before the limit: B:USR1@300 to the script, USR1@300 to its steps")
 	set.Var(typedFlag[float64]{&f.grace, seconds, nil}, "grace", "the `duration` from SIGTERM to SIGKILL when the job is stopped (default 5s)")
 	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
@@ -133,7 +148,7 @@ func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tu
 	}
 	if err == nil {
 		f.override(spec)
-		err = f.placeScripts(v, spec)
+		err = cmp.Or(f.overrideServices(spec), f.placeScripts(v, spec))
 	}
 	if _, remote := errors.AsType[*client.Error](err); remote {
 		return nil, err
@@ -240,6 +255,17 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 		spec.Grace = &f.grace
 	}
 	proto.Merge(spec, &f.job)
+}
+
+func (f *specFlags) overrideServices(spec *tuttiv1.JobSpec) error {
+	services := slices.DeleteFunc(slices.Clone(spec.Pieces), func(piece *tuttiv1.Piece) bool { return !piece.Service })
+	for _, piece := range services {
+		piece.ServiceExit = cmp.Or(f.serviceExit, piece.ServiceExit)
+	}
+	if len(services) == 0 {
+		return f.forbid("a job that has no service", "service-exit")
+	}
+	return nil
 }
 
 // placeScripts gives each script its folder, output file and environment.

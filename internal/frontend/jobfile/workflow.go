@@ -19,13 +19,13 @@ import (
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
 	"begin", "deadline", "reservation", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
-	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "grace", "urgent", "preemptible", "piece",
+	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "retry_on", "retries", "grace", "urgent", "preemptible", "piece",
 }
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "exclusive", "partition", "qos", "script", "command", "dir", "output", "env",
 	"signal", "inputs", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
-	"service", "needs", "ready", "ready_limit", "world",
+	"service", "service_exit", "needs", "ready", "ready_limit", "world",
 }
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
@@ -66,6 +66,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"), KeepWaiting: top.Bool("keep_waiting"),
 		Urgent: top.Bool("urgent"), Preemptible: top.Bool("preemptible"),
+		RetryOn: tomlfile.Parsed(top, "retry_on", jobspec.ParseExitCodes), Retries: int32(top.Int("retries", 1, math.MaxInt32)),
 	}
 	// TOML reads an array's task, 17000_1, as the number 170001. A mark of thousands follows at most three digits.
 	if id := top.Spelling("after"); strings.Index(id, "_") > 3 {
@@ -132,7 +133,7 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 		Account: t.Word("account"), Partition: t.Word("partition"), Qos: t.Word("qos"),
 		Storage: t.Size("storage"), Features: t.Words("features"), Exclusive: t.Bool("exclusive"), Script: readScript(t, base),
 		Service: t.Bool("service"), Needs: t.Words("needs"), ReadyLimit: t.Duration("ready_limit").Seconds(), World: t.Bool("world"),
-		PrepareLimit: t.Duration("prepare_limit").Seconds(),
+		PrepareLimit: t.Duration("prepare_limit").Seconds(), ServiceExit: tomlfile.Parsed(t, "service_exit", jobspec.ParseServiceExit),
 	}
 }
 

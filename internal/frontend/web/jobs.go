@@ -184,6 +184,7 @@ func detailOf(job *tuttiv1.Job) detail {
 	}
 	d.Marks.addIf(inside.IsInteractive(job.Spec), "interactive")
 	d.Marks.addIf(job.Spec.GetNoRequeue(), "no requeue")
+	d.Marks.addIf(len(job.Spec.GetRetryOn()) > 0, "retries "+jobspec.DescribeRetries(job.Spec))
 	for i, asked := range job.Spec.GetPieces() {
 		var run *tuttiv1.PieceRun
 		if i < len(job.Runs) {

@@ -85,6 +85,9 @@ type Line struct {
 	Book      bool    `json:"book,omitempty"`
 	Pieces    []Piece `json:"pieces,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
+	// RetryOn and Retries are as in the API.
+	RetryOn []int32 `json:"retry_on,omitempty"`
+	Retries int32   `json:"retries,omitempty"`
 	// Grace is used in full by a job that is told to stop.
 	Grace       *float64 `json:"grace,omitempty"`
 	Urgent      bool     `json:"urgent,omitempty"`
@@ -163,6 +166,8 @@ type Piece struct {
 	PrepareLimit float64 `json:"prepare_limit,omitempty"`
 	// OnNodeLoss is Requeue, Replace or Continue.
 	OnNodeLoss string `json:"on_node_loss,omitempty"`
+	// ServiceExit is "fail" or "ignore".
+	ServiceExit string `json:"service_exit,omitempty"`
 	// Or has pieces of which any one may run in this one's place.
 	Or []Piece `json:"or,omitempty"`
 }
@@ -251,6 +256,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
 		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart, Book: l.Book,
 		Held: l.StartsHeld(), KeepWaiting: l.KeepWaiting, NoRequeue: l.NoRequeue, Grace: l.Grace, Urgent: l.Urgent, Preemptible: l.Preemptible,
+		RetryOn: l.RetryOn, Retries: l.Retries,
 	}
 	if l.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}
@@ -267,12 +273,18 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	return spec
 }
 
+// serviceExits is indexed by the API's numbers.
+var serviceExits = []string{"", "fail", "ignore"}
+
 // Spec returns the piece as the API takes it.
 func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
 		Gpus: p.GPUs, GpuType: p.GPUType, OnNodeLoss: nodeLossOf(p.OnNodeLoss), Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Exclusive: p.Exclusive, Exclude: p.Exclude, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+	}
+	if p.ServiceExit != "" {
+		piece.ServiceExit = tuttiv1.ServiceExit(slices.Index(serviceExits, p.ServiceExit))
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, other.Spec())
@@ -286,6 +298,7 @@ func PieceOf(p *tuttiv1.Piece) Piece {
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
 		GPUs: p.Gpus, GPUType: p.GpuType, OnNodeLoss: nodeLosses[p.OnNodeLoss], Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Exclusive: p.Exclusive, Exclude: p.Exclude, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+		ServiceExit: serviceExits[p.ServiceExit],
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, PieceOf(other))

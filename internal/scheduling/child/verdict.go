@@ -52,7 +52,11 @@ func (c *Child) decide(j *job) jobspec.Fate {
 		attempts = append(attempts, j.attempt(late))
 	}
 	v := jobspec.Decide(j.spec.NoRequeue, attempts...)
-	switch late := j.late(v.Attempt); v.Fate {
+	late := j.late(v.Attempt)
+	if c.retry(j, late) {
+		return c.decide(j)
+	}
+	switch v.Fate {
 	case jobspec.Stands:
 		reason := jobspec.HeardLate
 		if late.Run.Detail != "" {
@@ -65,6 +69,11 @@ func (c *Child) decide(j *job) jobspec.Fate {
 		c.lobby.Follow(j.ID, v)
 	}
 	return v.Fate
+}
+
+// retry takes an attempt that has ended, or nil, and reports whether the job's retry_on newly asks for another.
+func (c *Child) retry(j *job, end *rows.ChildLateEnd) bool {
+	return jobspec.HasFailed(end.GetRun()) && c.lobby.Retry(j.ID, j.spec, end.Attempt, end.Run.ExitCode)
 }
 
 // finishAs finishes a waiting job as if an earlier attempt, which may be nil, had never been requeued.

@@ -80,15 +80,12 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	}
 }
 
-// failedInACut is the detail of a failure that may be the script's own, or the network's.
-const failedInACut = "its script failed while its nodes were cut off from each other"
-
 // cut returns the loss to which a script's failure is put down if it could not reach all of its nodes, or nil.
 func (r *Run) cut() *wire.End {
 	if !r.row.Unreached {
 		return nil
 	}
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: failedInACut, CostsTry: true}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: jobspec.FailedInACut, CostsTry: true}
 }
 
 // dateMiss returns a failure to start, which may be nil, as of when the run's work could have felt it.
@@ -164,7 +161,7 @@ func (r *Run) basis(cause *wire.End) wire.Basis {
 	if jobspec.Lost(cause.Outcome) && (r.row.Traceless || slices.ContainsFunc(r.lost, unheard)) {
 		return wire.Basis_BASIS_SILENCE
 	}
-	if cause.Detail == failedInACut {
+	if cause.Detail == jobspec.FailedInACut {
 		return wire.Basis_BASIS_TWO_READINGS
 	}
 	return wire.Basis_BASIS_UNSPECIFIED

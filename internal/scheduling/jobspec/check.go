@@ -88,6 +88,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkText("the comment", spec.Comment, MaxComment),
 		checkNumbers(spec, s.Policy.MaxLimit),
 		checkGrace(spec, s.Policy.MaxGrace),
+		checkRetries(spec),
 		checkDeadline(spec),
 		checkAfter(spec.After),
 		checkCounterparts(spec),

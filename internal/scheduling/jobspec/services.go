@@ -67,7 +67,7 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 	if task.Script == nil {
 		return
 	}
-	task.StopOrder = StopOrderOf(spec.Pieces).depth(task.Piece)
+	task.StopOrder, task.IgnoreExit = StopOrderOf(spec.Pieces).depth(task.Piece), piece.ServiceExit == tuttiv1.ServiceExit_SERVICE_EXIT_IGNORE
 	task.Feeds = task.Abroad && (!task.Service || task.Waits) &&
 		slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other != piece && other.Service })
 	named := slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other.Name != "" })
@@ -84,7 +84,7 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 // passOnRole gives an alternative what is the piece's, wherever that runs.
 func passOnRole(option, piece *tuttiv1.Piece) {
 	option.Name, option.Service, option.Needs, option.World = piece.Name, piece.Service, piece.Needs, piece.World
-	option.ReadyLimit, option.ReadyAfter = piece.ReadyLimit, piece.ReadyAfter
+	option.ReadyLimit, option.ReadyAfter, option.ServiceExit = piece.ReadyLimit, piece.ReadyAfter, piece.ServiceExit
 }
 
 // tidyNeeds spells each need as PieceWord does. It passes over those of a spec that was refused for their number.
@@ -105,7 +105,7 @@ func tidyNeeds(pieces []*tuttiv1.Piece) {
 // checkRoles refuses services, needs and worlds that could never do what they ask for.
 func checkRoles(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
-		if err := cmp.Or(checkRole(piece), checkReady(piece, s.Policy.MaxLimit), checkNeeds(pieces, i), checkWorld(s, pieces, i)); err != nil {
+		if err := cmp.Or(checkRole(piece), checkServiceExit(piece), checkReady(piece, s.Policy.MaxLimit), checkNeeds(pieces, i), checkWorld(s, pieces, i)); err != nil {
 			return inPiece(pieces, i, err)
 		}
 	}
@@ -116,13 +116,13 @@ func checkRoles(s *site.Site, pieces []*tuttiv1.Piece) error {
 }
 
 func hasRole(piece *tuttiv1.Piece) bool {
-	return piece.Service || piece.World || len(piece.Needs) > 0 || piece.ReadyLimit != 0 || piece.ReadyAfter != 0
+	return piece.Service || piece.ServiceExit != 0 || piece.World || len(piece.Needs) > 0 || piece.ReadyLimit != 0 || piece.ReadyAfter != 0
 }
 
 func checkRole(piece *tuttiv1.Piece) error {
 	switch {
 	case slices.ContainsFunc(piece.Or, hasRole):
-		return errors.New("service, needs, ready_limit and world belong to the piece, and hold for its alternatives too")
+		return errors.New("service, service_exit, needs, ready_limit and world belong to the piece, and hold for its alternatives too")
 	case piece.Script.GetHetjob() && (hasRole(piece) || piece.Script.Ready != ""):
 		return errors.New("a hetjob has one script, so it takes no service, needs, ready or world")
 	}

@@ -30,6 +30,7 @@ func (r *runner) giveUp(w *workflow, why string) {
 // leaveAttempt is called as an attempt stops being current. Children that are
 // out of reach get the same from reconcile, whenever they return.
 func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
+	r.noteTaskRan(w)
 	var standby *rows.ParentStandby
 	if w.begun() && r.task(w, 0).Script.GetHetjob() {
 		standby = r.standbyOf(w.id, w.row.Attempt)
@@ -116,7 +117,9 @@ func (r *runner) stepStopping(w *workflow) {
 	}
 	r.lobby.Heed(w.id, jobspec.WishOf(w.runs()...))
 	cancelled := slices.IndexFunc(w.runs(), jobspec.CancelledThere)
-	switch v, bad := r.judge(w); {
+	v, bad := r.judge(w)
+	r.retry(w, w.row.Attempt, w.runs(), v)
+	switch {
 	case w.recalled() && cancelled >= 0:
 		v = verdictOn(cancelled, w.runs()[cancelled], true)
 		r.finish(w, v.state(), w.describe(v), v.run.ExitCode)

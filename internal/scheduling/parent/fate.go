@@ -62,6 +62,11 @@ func (r *runner) followVerdict(w *workflow) jobspec.Fate {
 		attempts = append(attempts, r.attemptOf(w, loss))
 	}
 	v := jobspec.Decide(w.spec.NoRequeue, attempts...)
+	if loss := r.lossOf(w.id, v.Attempt); loss != nil && len(w.spec.RetryOn) > 0 {
+		if cause, _ := r.judgeLoss(w, loss); r.retry(w, loss.Attempt, loss.Runs, cause) {
+			return r.followVerdict(w)
+		}
+	}
 	if v.Fate == jobspec.RunsAgain || v.Fate == jobspec.InDoubt {
 		r.lobby.Follow(w.id, v)
 		return v.Fate

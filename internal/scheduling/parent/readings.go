@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -22,7 +23,7 @@ func (r *runner) withDoubt(w *workflow, v verdict, runs []*wire.RunStatus) verdi
 	}
 	if partners := cutFrom(v.run, runs); partners != nil {
 		v.outcome, v.doubt = wire.Outcome_OUTCOME_NODE_FAILURE, "while it was cut off from piece "+w.list(partners)
-	} else if w.failedAsWorkEnded(v, runs) {
+	} else if w.doubtsExitOf(v.piece) && w.failedAsWorkEnded(v, runs) {
 		v.outcome, v.doubt = wire.Outcome_OUTCOME_NODE_FAILURE, "just as the other pieces completed, and perhaps only for that"
 	}
 	return v
@@ -36,6 +37,11 @@ func cutFrom(failed *wire.RunStatus, runs []*wire.RunStatus) (pieces []int) {
 		}
 	}
 	return pieces
+}
+
+// doubtsExitOf reports whether a piece is a service whose owner has not said what its exit means.
+func (w *workflow) doubtsExitOf(piece int) bool {
+	return w.spec.Pieces[piece].Service && w.spec.Pieces[piece].ServiceExit == tuttiv1.ServiceExit_SERVICE_EXIT_UNSPECIFIED
 }
 
 // failedAsWorkEnded marks a service that may have failed because the last of the work hung up, which comes just before
@@ -52,6 +58,6 @@ func (w *workflow) failedAsWorkEnded(v verdict, runs []*wire.RunStatus) bool {
 
 // workMayBeEnding reports whether the other pieces are spared for now, to see whether a service failed only as they hung up.
 func (r *runner) workMayBeEnding(w *workflow, v verdict) bool {
-	return w.spec.Pieces[v.piece].Service && v.outcome == wire.Outcome_OUTCOME_FAILED && r.task(w, v.piece).Script != nil &&
+	return w.doubtsExitOf(v.piece) && v.outcome == wire.Outcome_OUTCOME_FAILED && r.task(w, v.piece).Script != nil &&
 		!r.reached(w, core.Time(v.run.GetStopped()).Add(jobspec.Simultaneous))
 }

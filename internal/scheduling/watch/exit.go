@@ -14,6 +14,11 @@ import (
 // ReceiptAfter is how long a scheduler has to save an end before its receipt is left.
 const ReceiptAfter = 1500 * time.Millisecond
 
+// ignoresExit reports whether the owner has said that the script's own exit, at this point, counts as one with 0.
+func (w *Watchdog) ignoresExit() bool {
+	return w.order.Task.IgnoreExit && !w.settled() && (w.order.Task.Readiness == nil || w.state.Ready)
+}
+
 // judgeExit settles the verdict on a script that has exited by itself, and dates it. The kernel
 // does not say when a process exited, so a watchdog that was held up goes by what others saw.
 func (w *Watchdog) judgeExit() {

@@ -249,6 +249,9 @@ func (w *Watchdog) Exited(code int32) {
 		w.CommandsKilled()
 		return
 	}
+	if w.ignoresExit() {
+		code = 0
+	}
 	if w.exitedUnready(code) {
 		return
 	}
