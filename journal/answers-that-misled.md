@@ -18,7 +18,7 @@ Model testers found all of these.
 
 We expected a cluster to know that a job was past its limit, and the first test of the page showed that it does not: agents report only the end. So the page goes by the clock there. A job that is making up time for which it was frozen reads `stopping` that much too soon.
 
-A visitor who cancels or holds the demo's own jobs, or drains its nodes, can still make its audit complain.
+A visitor who cancels or holds the demo's own jobs, or drains its nodes, may still make its audit complain. One who gives a wide job an admin priority can push the demo's workflow past the story's 65 s, and the demo then fails with no audit, as one of our tries did.
 
 ## Narrowed
 
