@@ -18,7 +18,9 @@ func TestAListingGoesOnWhileAnswersCome(t *testing.T) {
 		if _, ok := request.(*tuttiv1.HistoryRequest); !ok || time.Now().After(end) {
 			return nil
 		}
+		r.mu.Unlock() // One scheduler's slow answer must not hold up the others, or the question of who leads.
 		time.Sleep(100 * time.Millisecond)
+		r.mu.Lock()
 		return &tuttiv1.HistoryResponse{NextPage: []byte(time.Now().String())}
 	})
 	if _, said, code := r.run("sacct"); code != 0 {
