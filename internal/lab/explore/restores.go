@@ -274,7 +274,10 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 // awaitsAdmin reports whether a job has asked to keep waiting in vain, or waits for one that is held, lost or waiting. That one is judged too.
 func awaitsAdmin(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) bool {
 	cause := jobs[submit.ID].Summary.Cause
-	hopeless := func(id string) bool { return strings.Contains(jobs[id].GetSummary().GetReason(), jobspec.NeverMet) }
+	hopeless := func(id string) bool {
+		reason := jobs[id].GetSummary().GetReason()
+		return strings.Contains(reason, jobspec.NeverMet) || strings.Contains(reason, jobspec.NeedsLost)
+	}
 	return submit.KeepWaiting && (hopeless(submit.ID) || hopeless(submit.Array)) || slices.ContainsFunc(played.Submits, func(other record.Submit) bool {
 		awaited := cause == tuttiv1.Cause_CAUSE_DEPENDENCY && mayAwait(played, submit, other) ||
 			cause == tuttiv1.Cause_CAUSE_THROTTLE && other.Array == submit.Array && jobspec.Held(jobs[other.ID].GetSummary().GetCause())
