@@ -204,6 +204,9 @@ func (f *Fleet) stopTime(s *share, state *wire.ShareState) core.Time {
 	if state.Rebooted {
 		// Its agent knows only how long it ran, and of a run that the reboot ended, only at least how long.
 		start, length := s.start(), stopped-core.Time(state.Started)
+		if !state.Ran {
+			length = 0 // Its record may be from before its start.
+		}
 		if jobspec.Lost(state.Outcome) {
 			return min(at, max(start+length-drift(length), s.lastAlive()))
 		}

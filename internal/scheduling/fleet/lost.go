@@ -197,23 +197,24 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		switch {
 		case states[s.row.Id] != nil:
 			f.killLost(s)
-			continue
 		case s.leftBehind() && (s.row.Fence != 0 || s.run.inDoubt()):
-			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
-		case s.hasLeft():
+			// Its agent knows nothing of it, so whether it lasted stays in doubt.
 		case s.neverOrdered():
-			f.noteUnstarted(s, f.tooLate(), false)
+			f.dropVanished(s)
 		default:
 			f.afterLooks(s, f.dropVanished)
-			continue
 		}
-		f.charge(s, 0)
-		f.dropLost(s)
 	}
 }
 
 func (f *Fleet) dropVanished(s *share) {
-	f.noteVanished(s, proto.CloneOf(s.row.Presumed))
+	switch {
+	case s.hasLeft():
+	case s.neverOrdered():
+		f.noteUnstarted(s, f.tooLate(), false)
+	default:
+		f.noteVanished(s, proto.CloneOf(s.row.Presumed))
+	}
 	f.charge(s, 0)
 	f.dropLost(s)
 }

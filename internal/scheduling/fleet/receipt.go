@@ -22,8 +22,10 @@ const (
 	lookers      = 5
 	// staleLooks is a lapse after which the looks so far count for nothing.
 	staleLooks = firstLook / 2
-	// lookPatience is the longest that the loss of a share which its agent lacks waits for the looks.
-	lookPatience = 3 * time.Second
+	// lookPatience is how long the loss of a share which its agent lacks waits for the looks. Until
+	// one is answered they are repeated, for up to mostLookPatience.
+	lookPatience     = 3 * time.Second
+	mostLookPatience = 15 * time.Second
 )
 
 // seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
@@ -72,12 +74,12 @@ func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
 
 // mayHaveReceipt reports whether the share may have left one that would spare its job another run.
 func (s *share) mayHaveReceipt() bool {
-	return s.leavesReceipt() && (s.agent.state != present || s.leftBehind())
+	return s.leavesReceipt() && !s.run.row.Task.NoRequeue && (s.agent.state != present || s.leftBehind())
 }
 
 func (s *share) leavesReceipt() bool {
 	r := s.run
-	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue
+	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil
 }
 
 // lacked reports whether the share, or its true end, was missing from its agent's latest inventory, and awaits the looks.
@@ -117,8 +119,9 @@ func (f *Fleet) lookAtOnce(s *share) {
 
 // worthLooks reports whether a share may have left a receipt that has not been looked for.
 func (s *share) worthLooks() bool {
-	sought := s.lackedAt != 0 || s.row.GivenUp != 0 && s.row.Fence == 0
-	return !sought && s.leavesReceipt() && !s.hasLeft() && !s.run.pastCaring()
+	r := s.run
+	sought := s.sought || s.row.GivenUp != 0 && s.row.Fence == 0 && !r.row.Task.NoRequeue
+	return !sought && s.leavesReceipt() && (s == r.lead || s == r.lostLead) && !r.pastCaring()
 }
 
 // hearInventory puts off each loss that the agent has only inferred, since the script may have completed and its record not say so.
@@ -148,21 +151,39 @@ func (f *Fleet) afterLooks(s *share, writeOff func(*share)) {
 	}
 }
 
-// lookFirst has a share's receipt looked for, and then goes on. Another inventory ends the wait.
+// lookFirst has a share's receipt looked for, and then goes on. No answer is no proof that there is none, so
+// if the agent falls silent or sends another inventory, that takes the place of this one.
 func (f *Fleet) lookFirst(s *share, then func()) {
-	s.lackedAt, s.unanswered = s.agent.welcomedAt, 0
+	inventory := s.agent.welcomedAt
+	s.lackedAt, s.unanswered, s.answered = inventory, 0, false
 	s.row.InTouch = proto.Int64(int64(s.lastedInTouch()))
 	f.saveShare(s)
 	s.stalled = s.vouchedFor() // It must not be shown as running meanwhile.
+	awaited := func() bool {
+		return s.lacked() && s.lackedAt == inventory && !s.sought && f.shareNamed(int32(s.agent.number), s.row.Id) == s
+	}
 	s.looked = func() {
-		if s.lacked() && f.shareNamed(int32(s.agent.number), s.row.Id) == s {
+		if awaited() {
+			s.sought = true
 			then()
 			f.reviewSoon(s.run)
 		}
 	}
-	f.timers.Set(&timers.Timer{}, f.env.Now().Add(lookPatience), s.looked)
+	var look func(waited time.Duration)
+	look = func(waited time.Duration) {
+		switch {
+		case !awaited():
+		case s.answered && waited >= lookPatience || waited >= mostLookPatience && s.agent.state == present:
+			s.looked()
+		case s.answered || s.agent.state == present:
+			f.timers.Set(&timers.Timer{}, f.env.Now().Add(leastLookGap), func() { look(waited + leastLookGap) })
+			if !s.answered {
+				f.lookAtOnce(s)
+			}
+		}
+	}
 	f.askForReceipt(s.agent, s)
-	f.lookAtOnce(s)
+	look(0)
 }
 
 // SeekReceipts has those of some nodes looked for, before they are declared dead. It reports whether there may be any.
@@ -208,7 +229,7 @@ func (f *Fleet) hearReceipt(receipt *wire.Receipt) {
 	if receipt.Exit.GetShare() == s.row.Id {
 		f.takeReceipt(s, receipt)
 	}
-	s.unanswered--
+	s.unanswered, s.answered = s.unanswered-1, true
 	if s.lacked() && s.unanswered == 0 {
 		s.looked()
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -101,5 +102,57 @@ func TestAReceiptIsFoundHoweverItsAgentReturns(t *testing.T) {
 			}
 			w.wantEnded(job1, completed)
 		})
+	}
+}
+
+// inferred returns what an agent says of a share whose record lacks its end.
+func inferred(share uint64, ran bool, now core.Time) *rebooted {
+	return &rebooted{stubborn{share: share, news: []*wire.ShareState{{
+		Share: share, Phase: wire.ShareState_PHASE_ENDED, Ran: ran, Inferred: true, Rebooted: true, Outcome: nodeFailure,
+		Started: int64(now), Stopped: int64(now), Ended: int64(now),
+	}}}}
+}
+
+func TestNoLossStandsBeforeTheLooksAreAnswered(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"it has no_requeue": func(w *world) { w.fleet.runs[job1].row.Task.NoRequeue = true },
+		"it was to restart": func(w *world) { w.do(func(f *Fleet) { f.restartByOwner(f.Run(job1)) }) },
+		"its agent falls silent as it is asked": func(w *world) {
+			h := w.hosts[0]
+			h.agent = agent.New(h.env, w.cluster, h.number, slowLooker{&stubborn{}})
+			w.connect(h)
+			w.pass(time.Second)
+			w.cut(h)
+			w.pass(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(1, 1, 1))
+			actors := withActors(w)
+			plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+			w.pass(time.Second)
+			w.cut(w.hosts[0])
+			w.pass(10 * time.Second)
+			meanwhile(w)
+			w.bootFinder(w.hosts[0], actors[0], 0)
+			w.pass(time.Second)
+			w.wantEnded(job1, completed)
+		})
+	}
+}
+
+func TestALossIsDatedByItsLastSignOfLifeThoughItsRecordLacksItsStart(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	actors, h := withActors(w), w.hosts[0]
+	plot{limit: time.Hour}.begin(w, actors)
+	w.pass(time.Second)
+	w.cut(h)
+	died := w.now
+	w.pass(time.Minute)
+	h.agent = agent.New(h.env, w.cluster, h.number, inferred(actors[0].order.Share, false, actors[0].now()))
+	w.connect(h)
+	w.pass(time.Second)
+	if w.wantEnded(job1, nodeFailure); core.Time(w.status(job1).Stopped) > died {
+		t.Errorf("it is dated %v after its death", core.Time(w.status(job1).Stopped).Sub(died))
 	}
 }

@@ -40,10 +40,11 @@ type share struct {
 	looks, asks int
 	nextLook    core.Time
 	// lackedAt is when an inventory first lacked it, if it was then looked for.
-	// Looked writes it off, once none of those looks is unanswered.
-	lackedAt   core.Time
-	unanswered int
-	looked     func()
+	// Looked writes it off, once none of those looks is unanswered, and sets sought.
+	lackedAt         core.Time
+	unanswered       int
+	looked           func()
+	answered, sought bool
 	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
 	// port was found free as a recruit was armed.
