@@ -12,3 +12,5 @@ Our first guess was that the test should wait for the new agent. But the manual 
 **Still open.** The job is requeued if the order was for the script's own node, where one that never came looks like a record that was lost. So it is if the agent is away for over 4 s, since the script has begun without that node. Neither was tried.
 
 **Tests.** `TestAPieceStartsAgainThoughAnotherNodesOrderWentToAnAgentThatHasRestarted`. `TestKnownAPieceIsRequeuedIfItsNewScriptsOrderWentToAnAgentThatHasRestarted` is expected to fail.
+
+**Later.** The rest is fixed, and these tests have been replaced: see [one way to a loss](../one-way-to-a-loss.md).

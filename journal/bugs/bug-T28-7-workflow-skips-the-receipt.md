@@ -11,3 +11,5 @@
 **What stays.** A job with alternatives or a range of sizes still runs again with no look. Otherwise it would wait without end for a cluster that is dead. A range alone gains nothing by that, but the cluster cannot tell it from an alternative.
 
 **Test.** `TestOnlyAPieceWithAChoiceLosesItsFenceWhileNobodyCanLookForItsReceipt`. `TestKnownAPieceWithAChoiceThatCompletesWhileAllAreCutOffRunsAgainWithNoLook` is expected to fail.
+
+**Later.** The rest is fixed, and these tests have been replaced: see [one way to a loss](../one-way-to-a-loss.md).
