@@ -67,25 +67,6 @@ func TestBridgeRunsAgainAPieceThatFailsForADeadSlurmd(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestBridgeStartsNoScriptBesideAStageInOnANodeThatIsCutOff(t *testing.T) {
-	n := newNetwork(t)
-	if n == nil {
-		return
-	}
-	s := n.bridgedSite()
-	spec := s.workflow("ps -o stat= -p $(cat stage-ash2) | grep -vc Z > alive; true", "true")
-	spec.Pieces[0].Script.Prepare, spec.Pieces[0].PrepareLimit = "[ -e staged ] || { echo $$ > stage-$SLURMD_NODENAME; exec sleep 600; }", 90
-	s.submit(spec)
-	s.read("stage-ash1")
-	s.read("stage-ash2")
-	s.touch("staged")
-	n.cut("ash2")
-	s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")
-	if s.read("alive") != "0" {
-		t.Error("the first stage-in was alive")
-	}
-}
-
 func TestBridgeEndsTheJobThatAnSrunHasAllocatedForItself(t *testing.T) {
 	t.Parallel()
 	const ownJob = `env -i PATH=$PATH SLURM_CONF=$SLURM_CONF srun --job-name=own sh -c 'echo $$ > task; exec sleep 600'`

@@ -24,3 +24,5 @@ The 7 s are what it takes to see that a pulse stands still, and the 20.7 s are S
 **Wrong guesses.** That the 5 s would come off the release itself. And that the 10 s came from a guard's counting afresh after a stall of over 2.5 s. It does that, so as not to end a job that was only suspended, but the run that took 38.6 s had no such stall then.
 
 **Test.** `TestAGuardThatHasLostItsPilotKeepsTheGraceOnlyForTasks`.
+
+The 7 s have since been [cut to 5](../fences-on-slurm.md).

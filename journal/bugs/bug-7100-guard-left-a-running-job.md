@@ -13,3 +13,5 @@
 **What is left.** By reading, a pause that outlasts the whole grace still makes the guards leave, as it always did. They cannot then tell the signal from their machine's shutdown.
 
 **Tests.** `TestAGuardOfAnEmptyNodeAwaitsAPausedPilotWhileItsJobRuns`. In 6501's test, the stand-in for `squeue` now says that the job has ended.
+
+What was left has since been [mended](../fences-on-slurm.md).

@@ -20,3 +20,5 @@ In the tester's script the last write is now at 6 to 7 s, and the next attempt b
 | Fence them for 10 s | It would close the first gap, but changes what every unswept loss shows and when it is requeued, and needs more testing than it could have |
 
 **Tests.** `TestBridgeEmptiesANodeThatIsSetDownOnceItsSlurmdHasDied`, on real Slurm. `TestALostPieceHasAFenceForANodeThatWasNeitherSweptNorYetMissed` is expected to fail.
+
+What was left has since been [mended](../fences-on-slurm.md).

@@ -2,13 +2,17 @@ package batchjob
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"tutti/internal/contract/knownbug"
 )
 
 // joinJob gives this process the variables of a guard, in a job that is like no other on the machine.
@@ -79,4 +83,16 @@ func TestWhatFollowsAGuardsDeathSparesAStepThatBeginsAsItLooks(t *testing.T) {
 		t.Errorf("whether the orphan lives is %t, and the later step %t", isAlive(orphan), isAlive(later))
 	}
 	<-done
+}
+
+func TestAGuardFindsATaskWithNoVariablesThatLostItsParentUnseen(t *testing.T) {
+	joinJob(t)
+	shell, orphan := startTask(t, `SLURM_STEP_ID=1 sh -c "env -i sh -c 'echo \$\$; exec sleep 600' &"`)
+	must(t, shell.Wait())
+	listAsStep(t, os.Getpid())
+	var wrong error
+	if must(t, (&tasks{node: "ash1"}).killAll()); isAlive(orphan) {
+		wrong = errors.Join(errors.New("the task lives"), syscall.Kill(orphan, syscall.SIGKILL))
+	}
+	knownbug.Expect(t, "G4-1", wrong)
 }
