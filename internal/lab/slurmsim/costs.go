@@ -12,16 +12,17 @@ const (
 	commandTime     = 15 * time.Millisecond
 	scanTimePerJob  = 25 * time.Microsecond
 	scanTimePerNode = 25 * time.Microsecond
-	// planTimePerNode is what backfill takes for one job, for each node of the cluster.
+	// Backfill takes planTime for one job, and more for each node of the cluster.
+	planTime        = 650 * time.Microsecond
 	planTimePerNode = 2 * time.Microsecond
 	// leaveTime is from a script's exit until the controller has its nodes back.
-	leaveTime = 100 * time.Millisecond
+	leaveTime = 50 * time.Millisecond
 )
 
 // The calls on the controller that slurmcli makes for a scan, and for an update of a job, which it first looks up.
 const (
 	scanCalls   = 5
-	updateCalls = 3
+	updateCalls = 4
 )
 
 // Stats has what sdiag and sacct would tell of a cluster.
@@ -34,7 +35,7 @@ type Stats struct {
 	PilotSeconds float64
 }
 
-func (c *Cluster) planTime() time.Duration { return time.Duration(c.Nodes) * planTimePerNode }
+func (c *Cluster) planTime() time.Duration { return planTime + time.Duration(c.Nodes)*planTimePerNode }
 
 func (c *Cluster) scanTime() time.Duration {
 	return time.Duration(len(c.jobs)+len(c.queue))*scanTimePerJob + time.Duration(c.Nodes)*scanTimePerNode

@@ -77,7 +77,7 @@ func (c *Cluster) mayStart(j *job) bool {
 }
 
 // scheduleIfDue runs the main scheduler over the whole queue each sched_interval. It runs over the front of the queue
-// once a job has ended, and at most each batch_sched_delay for anything else.
+// once a node has said that a job is gone, and at most each batch_sched_delay for anything else.
 func (c *Cluster) scheduleIfDue() {
 	now, conf := c.Clock.Now(), &c.Conf.MainScheduler
 	depth := conf.QueueDepth
@@ -96,8 +96,14 @@ func (c *Cluster) scheduleIfDue() {
 	c.startInOrder(depth)
 }
 
-func (c *Cluster) noteFreedNodes() {
-	c.batchWaits, c.nodesFreed = c.batchWaits || c.Conf.Defer, !c.Conf.Defer
+// noteFreedNodes calls for the main scheduler. Only a node that had something left to kill or to run says that it
+// is done, and has that run at once.
+func (c *Cluster) noteFreedNodes(said bool) {
+	if said && !c.Conf.Defer {
+		c.nodesFreed = true
+	} else {
+		c.batchWaits = true
+	}
 }
 
 // noteBegunReservations calls for the main scheduler, if one has begun since the last look.
@@ -229,8 +235,8 @@ func (c *Cluster) collect() {
 			c.charge(j, j.End)
 			c.show(j)
 			c.endorse(j.Job)
+			c.noteFreedNodes(j.Verdict != 0 || t.tidied != 0)
 		}
-		c.noteFreedNodes()
 		return true
 	})
 	// No scan shows another's job that is over.
@@ -260,7 +266,7 @@ func (c *Cluster) end(j *job, verdict wire.Outcome) {
 	if t.headless {
 		// Its other nodes come free. It stays on the dead one until the controller misses that.
 		j.Nodes = t.nodes[:1]
-		c.noteFreedNodes()
+		c.noteFreedNodes(true)
 		return
 	}
 	t.stop(false)
