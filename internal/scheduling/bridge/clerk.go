@@ -115,6 +115,7 @@ func (c *clerk) scan(errands []errand, results []error) {
 	partitions, learned, fenced, nodesOut := c.namedPartitions(), c.learned(), c.state.Fenced, false
 	c.scans++
 	var v *view
+	last := c.view
 	var failure error
 	c.env.Background(func() {
 		var s *Scan
@@ -124,6 +125,7 @@ func (c *clerk) scan(errands []errand, results []error) {
 		}
 		if failure == nil {
 			v = newView(s, name, began, learned)
+			v.notePass(last)
 		}
 	}, func() {
 		c.away, c.changed, c.hurry, c.back = false, true, false, c.env.Now()

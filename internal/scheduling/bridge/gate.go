@@ -30,10 +30,11 @@ func (b *book) stepCommitted(h *hold) {
 	}
 	// Only a scan that began after the reservation was saved proves that no crash took it.
 	switch seen := h.seen[r.Number]; {
-	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh():
+	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh() || row.Kept == 0 && !h.hasPassed(r):
 	case b.view.at >= seen.Add(saveTime) || h.atGate():
-		row.Kept = row.Committed.Revision
+		row.Kept, r.Higher = row.Committed.Revision, nil
 		h.save()
+		b.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED, Job: h.id.Job, Attempt: h.id.Number, Revision: row.Kept})
 	case b.reached(h, seen.Add(saveTime)):
 		b.hurry = true
 	}

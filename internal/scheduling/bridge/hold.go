@@ -40,6 +40,9 @@ type hold struct {
 	owesHeld bool
 	// seen has, by number, since when each reservation is known to have stood in Slurm.
 	seen map[uint32]core.Time
+	// test is that of its newest reservation. After a move has failed one, it tries no other until staysUntil.
+	test       rankTest
+	staysUntil core.Time
 	// refused has Slurm's last reason for not making each.
 	refused map[uint32]error
 	// lease and signals are not saved, since the parent repeats them in each session.
@@ -151,7 +154,7 @@ func (h *hold) describe() *wire.Report {
 		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal, Emptied: row.Emptied,
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
-		Lasting: row.Tentative != nil && row.Committed != nil,
+		Lasting: row.Tentative != nil && row.Committed != nil && (row.Phase == launched || h.hasPassed(row.Tentative.Reservation)),
 	}
 	switch {
 	case row.Phase == ended:

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -10,6 +9,12 @@ import (
 
 // inspect compares a hold that has not had go with a new scan.
 func (b *book) inspect(h *hold) {
+	// A first hold is tested on through its commit, which its partners cannot wait for.
+	if delayed := b.testRank(h); delayed != 0 && h.row.Committed != nil {
+		if b.giveWay(h, delayed); h.row.Phase == ended {
+			return
+		}
+	}
 	for _, r := range h.reservations() {
 		if !h.stands(r) {
 			delete(h.seen, r.Number)
@@ -18,7 +23,6 @@ func (b *book) inspect(h *hold) {
 			delete(h.refused, r.Number)
 			b.noteReservation(h, nil)
 		}
-		b.noteUnseen(h, r)
 	}
 	for _, p := range h.pieces {
 		b.timeProlog(p)
@@ -33,7 +37,7 @@ func (b *book) inspect(h *hold) {
 			b.noteReservation(h, h.refused[r.Number])
 			b.dropTentative(h)
 			b.report(h)
-		} else if h.seen[r.Number] != 0 {
+		} else if h.seen[r.Number] != 0 && (h.row.Committed == nil || h.hasPassed(r)) {
 			b.answerHold(h, true)
 		}
 	}
@@ -47,8 +51,6 @@ func (b *book) inspect(h *hold) {
 		if !b.moveTo(h, b.view.spanFor(h.row.Part, h.start())) {
 			b.giveUp(h, "its start has drifted with its home's clock, to when its nodes are taken")
 		}
-	} else if delayed := b.delayedBy(h, r); delayed != 0 {
-		b.giveWay(h, delayed)
 	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
 		// Such a node may yet come in time, so the hold stays if no other can be had.
 		b.moveNodes(h)
@@ -172,12 +174,6 @@ type ban struct {
 	outranked bool
 }
 
-// giveWay gives a hold up for a job that it has delayed.
-func (b *book) giveWay(h *hold, delayed uint64) {
-	h.fallback = nil
-	b.bar(h, ban{reason: fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed), outranked: true})
-}
-
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
 func (b *book) bar(h *hold, n ban) {
 	if b.view != nil {
@@ -192,14 +188,6 @@ func (b *book) bar(h *hold, n ban) {
 // use. So only the delay beyond the start that it could have without the reservation counts.
 func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 	v := b.view
-	if len(r.Higher) == 0 {
-		return 0
-	}
-	if v.at > core.Time(r.Chosen).Add(v.Cycle+passTime) {
-		r.Higher = nil
-		h.save()
-		return 0
-	}
 	due := dueBeside(r)
 	for place, w := range v.queue {
 		start, higher := due[w.ID]

@@ -37,7 +37,7 @@ func (b *Bridge) sendTraits() {
 	}
 	traits := &wire.Traits{
 		Overhead:  int64(b.view.longestLead() + time.Minute + tail),
-		HoldDelay: int64(core.TentativeLife), CommitDelay: int64(saveTime),
+		HoldDelay: int64(moveTestTime + core.TentativeLife/2), CommitDelay: int64(saveTime),
 	}
 	if !proto.Equal(traits, b.traits) {
 		b.traits = traits

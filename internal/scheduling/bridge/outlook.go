@@ -53,9 +53,9 @@ func (l *line) look(spec *wire.Part) outlook {
 	case !h.mayMove() || l.obstacleTo(spec) != "":
 	case h.row.Phase == launched:
 		// The pilots wait at their gates, so the start may be any time.
-		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), h.testedBy()))
+		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), l.view.testedBy(h.row.Committed.Reservation)))
 		stay.steps[0] = step{stay.start, ownRoom}
-	case l.book.withinLimitsNow(spec) == nil:
+	case l.env.Now() >= h.staysUntil && l.book.withinLimitsNow(spec) == nil:
 		if o := l.lookAtRank(spec); o.turn {
 			return o
 		}
@@ -159,15 +159,6 @@ func (v *view) plannedBy(jobs []waiter) (by core.Time) {
 		}
 	}
 	return by
-}
-
-// testedBy is plannedBy for the higher jobs that were there when the hold's nodes were chosen. It does not yield to later ones.
-func (h *hold) testedBy() core.Time {
-	due := dueBeside(h.row.Committed.Reservation)
-	return h.view.plannedBy(slices.DeleteFunc(slices.Clone(h.view.queue), func(w waiter) bool {
-		_, higher := due[w.ID]
-		return !higher
-	}))
 }
 
 // boardAtRank returns a board with all that a part must give way to, and the jobs among that. The

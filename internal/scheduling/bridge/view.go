@@ -37,6 +37,9 @@ type view struct {
 	repeating []*Reservation
 	// queue has the jobs that wait for nodes, in Slurm's order.
 	queue []waiter
+	// starts has those that backfill has given them, by id. Replanned is set if it has had a pass since the last view.
+	starts    map[uint64]core.Time
+	replanned bool
 	// own and byID have the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
 	// jobs with one label, one that runs is kept, or else one that is not over.
 	own          []*Job

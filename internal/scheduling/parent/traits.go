@@ -14,12 +14,15 @@ func (l *link) holdLength(limit time.Duration) time.Duration {
 	return limit + time.Duration(l.traits.Overhead)
 }
 
-// holdPatience is how long w waits for the answers to its holds. It leaves time to commit
-// the partners' before they lapse.
+// holdPatience is how long w waits for the answers to its holds. It leaves time to commit the partners' before
+// they lapse. Those of a move do not, but must be gone within promise 1's 30 s.
 func (w *workflow) holdPatience() time.Duration {
 	patience := holdPatience
 	for _, pt := range w.parts {
 		patience = max(patience, time.Duration(pt.link.traits.GetHoldDelay()))
+	}
+	if w.decided() && !w.swaps(w.round) {
+		return min(patience, core.LinkLease)
 	}
 	return min(patience, core.TentativeLife-commitSlack)
 }
