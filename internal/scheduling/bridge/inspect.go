@@ -33,7 +33,7 @@ func (b *book) inspect(h *hold) {
 		}
 	}
 	if t := h.row.Tentative; t != nil {
-		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) {
+		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) || b.isOvertaken(h) {
 			b.noteReservation(h, h.refused[r.Number])
 			b.dropTentative(h)
 			b.report(h)

@@ -19,6 +19,8 @@ type rankTest struct {
 	number uint32
 	// replanned is set once backfill has had a pass with the reservation in place.
 	replanned, passed bool
+	// soonest is the best start that this cluster had for the part when the test began.
+	soonest core.Time
 }
 
 // untested returns the reservation whose start has yet to be promised, or nil.
@@ -43,7 +45,7 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 		return 0
 	}
 	if h.test.number != r.Number {
-		h.test = rankTest{number: r.Number}
+		h.test = rankTest{number: r.Number, soonest: b.line.parts[h.id.Job].outlook.start}
 	}
 	if b.noteUnseen(h, r); len(r.Higher) == 0 {
 		return 0
@@ -54,13 +56,19 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 	}
 	h.test.replanned = h.stands(r) && (h.test.replanned || h.seen[r.Number] != 0 && v.replanned)
 	// Like a job that backfill starts, a piece whose nodes are free need only keep clear of the plans that there are.
-	over := h.test.replanned || v.at >= min(core.Time(r.Chosen).Add(patience), core.Time(r.From).Add(-launchAhead)) || V2
+	over := h.test.replanned || v.at >= min(core.Time(r.Chosen).Add(patience), core.Time(r.From).Add(-launchAhead))
 	h.test.passed = over && v.testedBy(r) <= v.at
 	return b.delayedBy(h, r)
 }
 
-// V2 is an experiment.
-var V2 bool
+// isOvertaken reports whether a move that is being tested keeps the workflow from a much better one, as when a job has ended early.
+func (b *book) isOvertaken(h *hold) bool {
+	if h.row.Kept == 0 || !h.owesHeld || h.hasPassed(h.row.Tentative.Reservation) {
+		return false
+	}
+	o := b.line.lookAtRank(h.row.Part)
+	return o.turn && h.test.soonest.Sub(o.start) >= core.MoveGain(h.test.soonest.Sub(b.env.Now()))
+}
 
 // giveWay drops a reservation for a job that it has delayed. There is no other until backfill has had a pass without it.
 func (b *book) giveWay(h *hold, delayed uint64) {
