@@ -10,7 +10,7 @@ import (
 // countAppointments counts the promised starts that were kept, and those that
 // were missed or moved later.
 func (h *history) countAppointments() Appointments {
-	count := Appointments{}
+	count, neverShown := Appointments{}, h.NeverShown()
 	var explained []string
 	broken := func(j *job, p *record.Promise, what string) {
 		count.Broken++
@@ -25,7 +25,7 @@ func (h *history) countAppointments() Appointments {
 		}
 	}
 	for _, j := range h.jobs {
-		binding := slices.DeleteFunc(slices.Clone(j.promises), func(p *record.Promise) bool { return slices.Contains(j.interrupted, p) })
+		binding := slices.DeleteFunc(slices.Clone(j.promises), func(p *record.Promise) bool { return slices.Contains(j.interrupted, p) || neverShown(p) })
 		for i, p := range binding {
 			var next *record.Promise
 			if i+1 < len(binding) {

@@ -43,8 +43,9 @@ func index(rec *record.Record) *run {
 			j.cancelled = min(j.cancelled, c.Due)
 		}
 	}
+	neverShown := rec.NeverShown()
 	for i, p := range rec.Promises {
-		if j := r.byID[p.ID]; j != nil {
+		if j := r.byID[p.ID]; j != nil && !neverShown(&p) {
 			j.promises = append(j.promises, &rec.Promises[i])
 		}
 	}
