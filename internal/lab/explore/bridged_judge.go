@@ -121,7 +121,12 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 	}
 	yielded := r.yieldedAbroad(w)
 	var promise *tuttiv1.Event
+	promised := false
 	for _, event := range final.History {
+		if promised && strings.HasPrefix(event.Text, "gave up") && strings.HasSuffix(event.Text, "which ranks higher") {
+			r.fail("workflow %d was promised a start, and then %s", w.id, event.Text)
+		}
+		promised = event.Start != 0
 		if event.Start != 0 {
 			promise = event
 		} else if promise != nil && r.filledItsLimit(w, final, promise, event) {
