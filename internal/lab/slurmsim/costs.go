@@ -10,11 +10,11 @@ import (
 const (
 	// commandTime is what any command takes. A scan takes more for each job and node.
 	commandTime     = 15 * time.Millisecond
-	scanTimePerJob  = 25 * time.Microsecond
+	scanTimePerJob  = 35 * time.Microsecond
 	scanTimePerNode = 25 * time.Microsecond
 	// Backfill takes planTime for one job, and more for each node of the cluster.
 	planTime        = 650 * time.Microsecond
-	planTimePerNode = 2 * time.Microsecond
+	planTimePerNode = 1500 * time.Nanosecond
 	// leaveTime is from a script's exit until the controller has its nodes back.
 	leaveTime = 50 * time.Millisecond
 )
