@@ -45,16 +45,17 @@ func (b *book) inspect(h *hold) {
 		return
 	}
 	r := h.row.Committed.Reservation
-	if flaw := h.flaw(r); flaw != "" {
+	switch flaw := h.flaw(r); {
+	case flaw != "":
 		b.replaceNodes(h, flaw)
-	} else if h.outgrown() {
+	case h.outgrown():
 		if !b.moveTo(h, b.view.spanFor(h.row.Part, h.start())) {
 			b.giveUp(h, "its start has drifted with its home's clock, to when its nodes are taken")
 		}
-	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
+	case h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)):
 		// Such a node may yet come in time, so the hold stays if no other can be had.
 		b.moveNodes(h)
-	} else if b.isHeldUp(h, r) {
+	case b.isHeldUp(h, r):
 		b.moveNodes(h)
 	}
 }
