@@ -25,6 +25,30 @@ func (w *world) startPieces(limits []time.Duration, pieces ...int32) (ids []RunI
 	return ids
 }
 
+func TestAHetjobsOtherPieceHasTimedOutIfOneNodeEndedItsTasksForTheLimit(t *testing.T) {
+	for _, scriptsEnd := range []wire.Outcome{completed, wire.Outcome_OUTCOME_FAILED} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		id, task := RunID{job1.Job, job1.Attempt, 1}, scriptFor(time.Hour)
+		task.Piece, task.Script.Hetjob, task.Limits = 1, true, []int64{task.Limit, task.Limit}
+		w.do(func(f *Fleet) {
+			if _, err := f.Arm(id, task, []int32{2}, w.now.Add(core.ArmAhead)); err != nil {
+				w.Fatal(err)
+			}
+			f.Go(id, nil)
+		})
+		w.pass(core.ArmAhead + time.Second)
+		actors[1].tell(func(s *wire.ShareState) { s.HadTasks = true })
+		actors[1].stop(wire.Outcome_OUTCOME_TIMEOUT, "", false)
+		w.pass(10 * time.Millisecond)
+		w.do(func(f *Fleet) { f.Kill(id, scriptsEnd) })
+		w.pass(time.Minute)
+		if got := w.status(id); got.Outcome != wire.Outcome_OUTCOME_TIMEOUT || got.Released {
+			t.Errorf("after its script has ended as %v, it is %v", scriptsEnd, got)
+		}
+	}
+}
+
 var anHourEach = []time.Duration{time.Hour, time.Hour}
 
 func (w *world) wantFreeAfter(d time.Duration, nodes int32) {

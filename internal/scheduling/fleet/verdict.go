@@ -104,6 +104,9 @@ func (r *Run) dateMiss(miss *wire.End) *wire.End {
 // expiry returns the limit of a node that stood by, if the script may have exited for the loss of its tasks.
 func (r *Run) expiry() *wire.End {
 	own, at := r.row.Own, r.row.ExpiredAt
+	if own == nil && at != 0 && r.servesHetjob() && r.decided() { // The parent has the script's exit, and weighs this against it.
+		return &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: at}
+	}
 	if own == nil || own.Outcome == wire.Outcome_OUTCOME_TIMEOUT || at == 0 || r.row.Whole || jobspec.ExitedUnseenBefore(own.At, r.row.HeldUp, at) {
 		return nil
 	}
