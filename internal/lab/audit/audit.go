@@ -53,7 +53,7 @@ func Check(r *record.Record) *Report {
 		{Name: "start together"}, {Name: "one job per node"}, {Name: "nothing lost"},
 		{Name: "rank order"}, {Name: "true answers"},
 	}, Recovery: Verdict{Name: "node failures"}}
-	report.Recovery.spared = r.StartedAgain()
+	report.Recovery.spared = r.BeyondRuns()
 	var checks sync.WaitGroup
 	for i, check := range []func(*Verdict){h.checkStarts, h.checkNodes, h.checkDurability, h.checkOrder, h.checkAnswers} {
 		report.Promises[i].spared = report.Recovery.spared

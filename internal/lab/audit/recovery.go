@@ -30,7 +30,7 @@ func (h *history) checkRecovery(v *Verdict) {
 		}
 	}
 	for _, halt := range h.Halts {
-		if j := h.byID[halt.ID]; !h.faults.during(-never, halt.At, down|silent|nodeLost, j.groups()) {
+		if j := h.byID[halt.ID]; !h.faults.during(-never, halt.At, down|silent|nodeLost, j.groups()) && !h.exitedInGrace(j, halt.At) {
 			v.blame(j, "was held at %v for its lost tries, though no node had failed", moment(halt.At))
 		}
 	}

@@ -133,7 +133,7 @@ func (v *Verdict) violate(format string, args ...any) {
 // blame notes a violation that concerns one job.
 func (v *Verdict) blame(j *job, format string, args ...any) {
 	if v.spared[j.id] {
-		v.skip("the runs of jobs whose scripts started again")
+		v.skip("the runs of jobs whose scripts started again, or exited at their limits")
 		return
 	}
 	v.violate("%q "+format, append([]any{j.id}, args...)...)

@@ -152,6 +152,13 @@ func (h *history) usesGrace(run *record.Run) bool {
 	})
 }
 
+// exitedInGrace reports whether a script of a job had by some time exited with 0 as it was preempted, and so may have finished.
+func (h *history) exitedInGrace(j *job, by float64) bool {
+	return slices.ContainsFunc(h.Processes, func(p record.Process) bool {
+		return p.ID == j.id && p.Kind == record.Script && p.Outcome == record.Preempted && p.Code == 0 && timeOf(p.Exit) <= by
+	})
+}
+
 // checkOverlaps allows a job's code to run side by side only within one attempt, with one script for each piece.
 // Only a node that joins a run may stage in beside it.
 func (h *history) checkOverlaps(v *Verdict, j *scriptedJob) {

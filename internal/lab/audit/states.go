@@ -19,8 +19,8 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 	switch state {
 	case record.Completed:
 		return unless("no attempt had completed", j.attempts, func(a *attempt) bool {
-			// An ordinary job's script may complete before it has missed a node that never started.
-			early := h.Processes != nil && j.described() && len(j.submit.Pieces) == 1 && a.short && a.has(record.Completed)
+			// Scripts may complete before they have missed a node that never started. Their own rules see that all did their work.
+			early := h.Processes != nil && a.short && a.has(record.Completed)
 			return (early || j.butLostServices(a).completed()) && a.lastEnd <= until+blur || a.lastEnd == never && until == never
 		})
 	case record.Failed:

@@ -163,7 +163,7 @@ func owedWithScripts(played *record.Record, run record.Run, job record.Submit) (
 			least, _ = owed(played, own, job)
 		}
 	}
-	if played.StartedAgain()[job.ID] {
+	if played.BeyondRuns()[job.ID] {
 		last = max(last, first+job.Limit)
 	}
 	nodes := run.Count

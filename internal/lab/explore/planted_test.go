@@ -144,6 +144,10 @@ var bugs = []bug{
 	{"campaigns: a requeued job's own end stands", "scheduling/jobspec/verdict.go", "case a.Recalled ||", "case false ||"},
 	{"campaigns: the grace is cut short", "scheduling/jobspec/grace.go", "if foreseen {", "if foreseen && false {"},
 	{"campaigns: more time is answered before the nodes have it", "scheduling/fleet/prolong.go", "s.limit < s.limitDue()", "false"},
+	{"scripts: an epilog does not wait for its job's end", "scheduling/agent/epilogs.go", "case a.programs.NodeEpilog:", "case true:"},
+	{"scripts: a service is stopped with its model", "scheduling/agent/terms.go", "if depth <= 0 ||", "if depth >= 0 ||"},
+	{"scripts: an empty disk hides a receipt", "scheduling/fleet/inventory.go", "f.afterLooks(s, f.lose)", "f.lose(s)"},
+	{"scripts: a restart undoes an earlier exit", "scheduling/fleet/outlive.go", "f.hearOwnExit(s, state)", ""},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -209,6 +213,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "prologs: ") {
 				first, seeds = prologSeeds, 500
+			}
+			if strings.HasPrefix(b.name, "scripts: ") {
+				first, seeds = ScriptSeeds|prologSeeds|serviceSeeds, 2000
 			}
 			if strings.HasPrefix(b.name, "outliving: ") {
 				first, seeds = outlivingSeeds, 1000

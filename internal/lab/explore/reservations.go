@@ -74,6 +74,9 @@ func reservedUntil(lines []*trace.Line) (end float64) {
 // hadNoTime reports whether a job was refused for its deadline or its reservation, and the record gives cause for that.
 func hadNoTime(played *record.Record, submit record.Submit) bool {
 	end := max(submit.Replied, *cmp.Or(submit.Begin, &submit.Replied)) + submit.Limit + 1
+	if strings.Contains(submit.Error, "prepare_limit") {
+		end += submit.LongestStageIn()
+	}
 	if strings.Contains(submit.Error, "deadline") {
 		return submit.Deadline != nil && (end > *submit.Deadline || len(played.Faults) > 0)
 	}

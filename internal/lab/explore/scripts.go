@@ -62,6 +62,7 @@ func (r *run) addScripts(line *trace.Line, spec *tuttiv1.JobSpec) {
 	name.Write([]byte(line.ID))
 	d := dice{rand.New(rand.NewPCG(r.seed, name.Sum64()))}
 	longest := slices.IndexFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return !piece.Service })
+	hetjob := r.mayBeHetjob(line) && d.chance(0.3)
 	for i, piece := range spec.Pieces {
 		program := drawManners(d, line, piece)
 		program.Work, program.Exit, program.Serves, program.ReadyAfter = *line.Runtime, line.Exit, piece.Service, piece.ReadyAfter
@@ -78,7 +79,13 @@ func (r *run) addScripts(line *trace.Line, spec *tuttiv1.JobSpec) {
 				program.Services = append(program.Services, needed)
 			}
 		}
-		piece.Script = &tuttiv1.Script{Text: program.Text()}
+		if program.Requeues || program.Trap != nil && program.Trap.Requeues {
+			r.meddled += float64(max(1, line.Tasks)) * (min(line.Limit, *line.Runtime) + *cmp.Or(line.Grace, new(0.0)))
+		}
+		if jobspec.CheckSized(r.site.Cluster(piece.Cluster), piece, true) != nil {
+			piece.Cpus = 1 // A script must say that a slice will do.
+		}
+		piece.Script = &tuttiv1.Script{Text: program.Text(), Hetjob: hetjob}
 		if piece.ReadyAfter != 0 {
 			piece.Script.Ready, piece.ReadyAfter = "ready", 0
 		}
@@ -92,15 +99,23 @@ func (r *run) addScripts(line *trace.Line, spec *tuttiv1.JobSpec) {
 	spec.Runtime, spec.ExitCode = nil, 0
 }
 
-// drawManners returns how a script takes SIGTERM and the loss of its tasks, and what it leaves behind.
+// mayBeHetjob reports whether a line's pieces can share one script.
+func (r *run) mayBeHetjob(line *trace.Line) bool {
+	return len(line.Pieces) > 1 && line.Tasks == 0 && !r.hasFacilities() && !slices.ContainsFunc(line.Pieces, func(p trace.Piece) bool {
+		return p.Service || p.Needs != nil || p.ReadyAfter != 0 || p.OnNodeLoss != "" || p.Limit != 0 || p.Or != nil
+	})
+}
+
+// drawManners returns how a script takes SIGTERM and the loss of its tasks, what it leaves behind, and whether it asks to be requeued.
 func drawManners(d dice, line *trace.Line, piece *tuttiv1.Piece) (program scriptsim.Program) {
 	grace := *cmp.Or(line.Grace, new(core.KillGrace.Seconds()))
 	switch {
 	case d.chance(0.15):
 		program.Ignores = true
 	case d.chance(0.6):
-		program.Trap = &scriptsim.Trap{Takes: grace * d.scale(0.001, 0.8), Exit: pick[int32](d, 0, 0, 1)}
+		program.Trap = &scriptsim.Trap{Takes: grace * d.scale(0.001, 0.8), Exit: pick[int32](d, 0, 0, 1), Requeues: d.chance(0.15)}
 	}
+	program.Requeues = !piece.Service && d.chance(0.05)
 	if !jobspec.Outlives(piece.OnNodeLoss) && d.chance(0.5) {
 		program.OnLoss = new(pick[int32](d, 0, 1))
 	}

@@ -7,31 +7,15 @@ import (
 	"slices"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/audit"
 	"tutti/internal/lab/record"
 )
 
-// openRules are those that known issues break.
-var openRules = []string{audit.FilesKept}
-
-// butOpenRules returns a seed's failure, less what the known issues account for.
-func butOpenRules(result Result) error {
-	if result.Err == nil || result.Audit == nil {
-		return result.Err
-	}
-	report, all := *result.Audit, result.Err.(interface{ Unwrap() []error }).Unwrap()
-	if report.Err() != nil {
-		all = all[1:]
-	}
-	report.Scripts = slices.DeleteFunc(slices.Clone(report.Scripts), func(v audit.Verdict) bool { return slices.Contains(openRules, v.Name) })
-	return errors.Join(report.Err(), errors.Join(all...))
-}
-
 func TestSeedsWithScriptsKeepEveryPromise(t *testing.T) {
 	checked, seen := map[string]int{}, map[string]bool{}
-	Each(t.Context(), WithScripts(Mixed(InARow(101, 90)), 1), runtime.GOMAXPROCS(0), func(result Result) {
-		if err := butOpenRules(result); err != nil {
+	seeds := append(slices.Collect(Mixed(InARow(101, 90))), fenceSeeds, fenceSeeds+1)
+	Each(t.Context(), WithScripts(slices.Values(seeds), 1), runtime.GOMAXPROCS(0), func(result Result) {
+		if err := result.Err; err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, err)
 			return
 		}
@@ -87,7 +71,9 @@ func breachOf(rule string, first, count uint64) error {
 
 func TestNoEpilogUndoesARunningJob(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "T28-5", breachOf(audit.FilesKept, ScriptSeeds|prologSeeds, 10))
+	if err := breachOf(audit.FilesKept, ScriptSeeds|prologSeeds, 10); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAServiceTakesItsModelsLastCheckpoint(t *testing.T) {

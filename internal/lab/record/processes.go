@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -28,6 +29,8 @@ type Process struct {
 	Piece   int    `json:"piece"`
 	Cluster string `json:"cluster"`
 	Nodes   string `json:"nodes"`
+	// Hetjob marks a script that runs for all its job's pieces, which then have only tasks.
+	Hetjob bool `json:"hetjob,omitempty"`
 
 	// Start is its launch, and Begun when its own code began, after any wait for other pieces.
 	Start float64  `json:"start"`
@@ -74,16 +77,20 @@ type Restart struct {
 	Answer  string  `json:"answer"`
 }
 
-// StartedAgain returns the jobs of which a piece's script may have been stopped, to start again in the same attempt.
-// Their runs do not tell that from an end, and their processes do.
-func (r *Record) StartedAgain() map[string]bool {
+// BeyondRuns returns the jobs whose runs cannot tell how they ended, though their processes can. A script of such
+// a job may have been stopped to start again in the same attempt, or has exited just as its nodes reached their limit.
+func (r *Record) BeyondRuns() map[string]bool {
 	jobs := map[string]bool{}
 	for _, asked := range r.Restarts {
 		jobs[asked.ID] = jobs[asked.ID] || asked.Answer != Refused
 	}
-	for _, p := range r.Processes {
+	for i, p := range r.Processes {
+		again := p.Kind == Script && slices.ContainsFunc(r.Processes[:i], func(old Process) bool {
+			return old.Kind == Script && old.Job == p.Job && old.Attempt == p.Attempt && old.Piece == p.Piece
+		})
 		lost := p.Kind == Script && (p.Lost || p.Outcome == NodeFailure)
-		jobs[p.ID] = jobs[p.ID] || lost && slices.ContainsFunc(r.Submits, func(s Submit) bool {
+		atLimit := p.Kind == Script && p.Done && math.Abs(*p.Exit-p.Start-p.Limit) < 2*Simultaneous
+		jobs[p.ID] = jobs[p.ID] || again || atLimit || lost && slices.ContainsFunc(r.Submits, func(s Submit) bool {
 			return s.ID == p.ID && trace.OnNodeLoss(s.Pieces, &p.Piece, p.Cluster) != ""
 		})
 	}
@@ -110,7 +117,7 @@ func (b *Builder) Restarted(job uint64, piece int, e Exchange) {
 	b.restarts = append(b.restarts, restart{e, job, piece})
 }
 
-// addProcesses also gives each job the grace that a script has unless it asks for another.
+// addProcesses also gives each job the grace that a script has unless it asks for another, and the updates that its scripts have made.
 func (f *finisher) addProcesses(r *Record) {
 	for i := 0; f.processes != nil && i < len(r.Submits); i++ {
 		r.Submits[i].Grace = cmp.Or(r.Submits[i].Grace, new(core.KillGrace.Seconds()))
@@ -121,6 +128,8 @@ func (f *finisher) addProcesses(r *Record) {
 	}
 	for _, p := range f.processes {
 		p.ID = f.id(p.Job)
-		r.Processes = append(r.Processes, *p)
+		if r.Processes = append(r.Processes, *p); p.Requeued != nil { // It may never be heard.
+			r.Updates = append(r.Updates, Update{ID: p.ID, Due: *p.Requeued, Sent: *p.Requeued, Replied: *p.Requeued, Answer: Unknown, Requeue: true})
+		}
 	}
 }

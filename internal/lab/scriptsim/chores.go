@@ -1,7 +1,6 @@
 package scriptsim
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,9 +62,7 @@ func (a *Agent) OpenChores() *Chores {
 		if owed.End != nil && owed.Boot != fmt.Sprint(a.boot) {
 			owed.End.Rebooted = true
 		}
-		if f.epilog != nil {
-			owed.End = cmp.Or(owed.End, &wire.ShareState{})
-		}
+		owed.Begun = f.epilog != nil
 		c.owed = append(c.owed, owed)
 	}
 	return c
@@ -116,14 +113,9 @@ func (c *Chores) write(node string, change func(*nodeFolder)) {
 
 // Owe implements agent.Chores.
 func (c *Chores) Owe(epilog *wire.Chore) {
-	inherited := slices.ContainsFunc(c.owed, func(owed *wire.Chore) bool { return owed.Job == epilog.Job })
 	epilog = proto.CloneOf(epilog)
 	epilog.Job.Task.Script, epilog.Boot = nil, fmt.Sprint(c.boot)
-	c.write(epilog.Node, func(f *nodeFolder) {
-		if f.owed = epilog; !inherited {
-			f.epilog = nil
-		}
-	})
+	c.write(epilog.Node, func(f *nodeFolder) { f.owed, f.epilog = epilog, nil })
 }
 
 // Waive implements agent.Chores.
@@ -149,22 +141,28 @@ func (c *Chores) Run(chore *wire.Chore, done func(trouble string)) {
 		if chore.Kind == wire.Chore_KIND_EPILOG {
 			run, what = &f.epilog, agent.EpilogFailed
 		}
-		conclude := func() {
-			words := (*run).words
-			if *run = nil; words != "" {
+		conclude := func(words string) {
+			if *run = nil; words != "" && words != agent.NotBegun {
 				f.trouble = what + words
 			}
-			if chore.Kind == wire.Chore_KIND_EPILOG {
+			if chore.Kind == wire.Chore_KIND_EPILOG && words != agent.NotBegun {
 				f.owed = nil
 			}
 			over()
 			done(words)
 		}
 		c.await(*run, func() {
-			if !slices.Contains(c.owed, chore) && (chore.Kind == wire.Chore_KIND_PROLOG || *run == nil || !(*run).ended) {
+			switch old := *run; {
+			case chore.Begun && !old.ended:
+				conclude(agent.NotBegun)
+			case slices.Contains(c.owed, chore):
+				conclude(old.words)
+			case chore.StartBy != 0 && c.host.Mono() > core.Time(chore.StartBy):
+				conclude(agent.NotBegun)
+			default:
 				*run = c.startProgram(chore)
+				c.await(*run, func() { conclude((*run).words) })
 			}
-			c.await(*run, conclude)
 		})
 	})
 }

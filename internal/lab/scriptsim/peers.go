@@ -27,12 +27,35 @@ func (s *share) others() (others []*share) {
 	return others
 }
 
-// script returns the latest of a share's piece, or nil.
-func (s *share) script() *share { return s.world.scripts[s.piece(s.account.Piece)] }
+// script returns the latest for a share's piece, or nil.
+func (s *share) script() *share {
+	lead := s.world.leads[s.piece(s.account.Piece)]
+	if lead != nil && lead.account.Hetjob {
+		return s.world.leads[s.piece(0)]
+	}
+	return lead
+}
+
+// hetGroups returns the shares of each of a hetjob's other pieces, as others does. A piece that is not whole has a nil.
+func (s *share) hetGroups() (groups [][]*share) {
+	for piece := 1; s.account.Hetjob && piece < len(s.order.Setting.Meeting.Leads); piece++ {
+		group := []*share{s.world.leads[s.piece(piece)]}
+		if lead := group[0]; lead != nil && lead.roster == nil && len(lead.order.Setting.Cpus) > len(lead.order.Nodes) {
+			group = append(group, nil)
+		} else if lead != nil {
+			group = append(group, lead.others()...)
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// allOthers returns those of all its pieces.
+func (s *share) allOthers() []*share { return append(s.others(), slices.Concat(s.hetGroups()...)...) }
 
 // caller returns the script that has tasks in a share that stands by, or nil.
 func (s *share) caller() *share {
-	if script := s.script(); script != nil && script.account.Begun != nil && !script.exited() && slices.Contains(script.others(), s) {
+	if script := s.script(); script != nil && script.account.Begun != nil && !script.exited() && slices.Contains(script.allOthers(), s) {
 		return script
 	}
 	return nil
@@ -66,14 +89,20 @@ func (s *share) hangUp(noticed time.Duration) {
 
 // CallRoll implements watch.Peers. It knows only of the cuts that last until the call.
 func (s *share) CallRoll(failed bool, done func(answer *wire.ShareState)) bool {
-	answer, takes := &wire.ShareState{Whole: s.roster != nil}, s.world.moment()
+	answer, takes := &wire.ShareState{}, s.world.moment()
 	leads := len(s.order.Setting.GetMeeting().GetLeads())
-	mayBeCutOff := failed && leads > 1
+	mayBeCutOff := failed && leads > 1 && !s.account.Hetjob
 	if !watch.HasOtherShares(s.order) && !mayBeCutOff {
 		return false
 	}
-	for _, other := range s.others() {
-		answer.Whole = answer.Whole && other.takesCall(s.Machine)
+	absent := func(other *share) bool { return !other.takesCall(s.Machine) }
+	answer.Whole = s.roster != nil && !slices.ContainsFunc(s.others(), absent)
+	for i, group := range s.hetGroups() {
+		if !slices.ContainsFunc(group, absent) {
+			answer.WholePieces = append(answer.WholePieces, int32(i+1))
+		}
+	}
+	for _, other := range s.allOthers() {
 		if other != nil && !other.answers(s.Machine) {
 			answer.Unreached, takes = true, rollPatience
 		} else if other != nil && other.frozen {
@@ -81,7 +110,7 @@ func (s *share) CallRoll(failed bool, done func(answer *wire.ShareState)) bool {
 		}
 	}
 	for piece := range leads {
-		if partner := s.world.scripts[s.piece(piece)]; failed && partner != nil && !partner.answers(s.Machine) {
+		if partner := s.world.leads[s.piece(piece)]; mayBeCutOff && partner != nil && !partner.answers(s.Machine) {
 			answer.CutFrom, takes = append(answer.CutFrom, int32(piece)), rollPatience
 		}
 	}
@@ -91,8 +120,8 @@ func (s *share) CallRoll(failed bool, done func(answer *wire.ShareState)) bool {
 
 // ShareTiming implements watch.Peers.
 func (s *share) ShareTiming(own func() *wire.Timing, hear func(*wire.Timing, core.Time), done func(all bool)) {
-	all, takes := s.roster != nil, s.world.draw(5*time.Millisecond, 10*time.Millisecond)
-	for _, other := range s.others() {
+	all, takes := s.roster != nil || len(s.order.Setting.Cpus) <= len(s.order.Nodes), s.world.draw(5*time.Millisecond, 10*time.Millisecond)
+	for _, other := range s.allOthers() {
 		if !other.takesCall(s.Machine) {
 			all, takes = false, timingPatience
 			continue

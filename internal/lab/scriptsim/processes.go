@@ -148,8 +148,8 @@ func (s *share) joinPiece() {
 	}
 	s.world.started[piece] = append(s.world.started[piece], s)
 	s.witness(wire.Witness_KIND_RUN_STARTED)
-	if s.kind() == record.Script {
-		s.world.scripts[piece] = s
+	if s.order.Task.Script != nil {
+		s.world.leads[piece], s.account.Hetjob = s, s.order.Task.Script.Hetjob
 	} else if script := s.script(); script != nil && script.order.Task.Waits && script.account.Begun != nil {
 		s.witness(wire.Witness_KIND_RUN_BEGUN)
 	}
@@ -217,7 +217,7 @@ func (s *share) requeue() bool {
 // sendCheckpoints finds a service listening until that has had SIGTERM.
 func (s *share) sendCheckpoints() {
 	for _, number := range s.program.Services {
-		service := s.world.scripts[s.piece(number)]
+		service := s.world.leads[s.piece(number)]
 		stored := service != nil && service.account.Begun != nil && service.account.Told == nil && !service.exited()
 		s.logf("sends a checkpoint to piece %d: stored %v", number, stored)
 		s.account.Checkpoints = append(s.account.Checkpoints, record.Checkpoint{At: s.host.Seconds(), Service: number, Stored: stored})
@@ -257,6 +257,9 @@ func (s *share) vanish() {
 // lose ends them all at once.
 func (s *share) lose(noticed time.Duration) {
 	if s.running() {
+		if s.account.Stopped == nil {
+			s.followScript(true)
+		}
 		if !s.exited() {
 			s.exitedAt, s.account.Exit, s.account.Code, s.account.Lost = s.Now(), s.seconds(), killed, true
 		}

@@ -76,9 +76,9 @@ type World struct {
 	random *rand.Rand
 	// receipts is the folder in which every script works, by share.
 	receipts map[uint64]*wire.ShareState
-	// endpoints has the shares that have stood by, by address, and scripts the latest of each piece.
+	// endpoints has the shares that have stood by, by address, and leads the latest that each piece's script was given to.
 	endpoints map[string]*share
-	scripts   map[pieceID]*share
+	leads     map[pieceID]*share
 	// started has all the scripts and tasks that each piece has had.
 	started map[pieceID][]*share
 }
@@ -93,7 +93,7 @@ type pieceID struct {
 func NewWorld(seed uint64) *World {
 	return &World{
 		random:   rand.New(rand.NewPCG(seed, 44)),
-		receipts: map[uint64]*wire.ShareState{}, endpoints: map[string]*share{}, scripts: map[pieceID]*share{}, started: map[pieceID][]*share{},
+		receipts: map[uint64]*wire.ShareState{}, endpoints: map[string]*share{}, leads: map[pieceID]*share{}, started: map[pieceID][]*share{},
 	}
 }
 

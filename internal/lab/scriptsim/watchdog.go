@@ -208,13 +208,19 @@ func (s *share) noteVerdict() {
 	if state.Stopped != 0 && p.Stopped == nil {
 		p.Stopped, p.Outcome, p.Ordered = s.seconds(), record.OutcomeWord(state.Outcome), state.Killed
 		s.logf("is stopped as %s, ordered %v: %s", p.Outcome, p.Ordered, state.Detail)
-		if script := s.script(); p.Kind == record.Tasks && script != nil && script.account.Stopped != nil && !script.account.Ordered {
-			if s.endedFor = script.endedFor; script.account.Done {
-				s.endedFor = script
-			}
-		}
+		s.followScript(p.Outcome == record.NodeFailure)
 		if (p.Exit == nil || s.program.Daemon > 0) && !s.frozen {
 			s.witness(wire.Witness_KIND_RUN_TOLD)
+		}
+	}
+}
+
+// followScript has tasks that end after their script's own exit end for that, unless their piece had gone on without them.
+func (s *share) followScript(lost bool) {
+	script, outlived := s.script(), lost && jobspec.Outlives(s.order.Task.OnNodeLoss)
+	if s.kind() == record.Tasks && !outlived && script != nil && script.account.Stopped != nil && !script.account.Ordered {
+		if s.endedFor = script.endedFor; script.account.Done {
+			s.endedFor = script
 		}
 	}
 }
