@@ -11,7 +11,7 @@ const prepared = "Prologs, health and stage-in"
 
 var (
 	afterProlog  = newRule(prepared, "a script starts after a prolog of its own has succeeded on each of its nodes")
-	afterEpilog  = newRule(prepared, "an epilog follows each prolog, and ends before the node's next begins")
+	afterEpilog  = newRule(prepared, "an epilog follows each prolog, and ends before the node's next begins, unless it rejoins its job")
 	afterScript  = newRule(prepared, "no prolog or epilog runs beside a script")
 	choreLimit   = newRule(prepared, "a prolog or a prepare command is dead 5 s after its limit")
 	sickIsOut    = newRule(prepared, "a sick node gets no prolog once a health check can have found it")
@@ -82,7 +82,7 @@ func (t *trial) judgeSequence(all []record.Chore) {
 			continue
 		}
 		between, next := all[i+1:], never
-		if k := slices.IndexFunc(between, func(later record.Chore) bool { return later.Kind == record.Prolog }); k >= 0 {
+		if k := slices.IndexFunc(between, func(later record.Chore) bool { return later.Kind == record.Prolog && !t.mayRejoin(c, later) }); k >= 0 {
 			between, next = between[:k], between[k].Start
 		}
 		tidied := slices.ContainsFunc(between, func(e record.Chore) bool {
@@ -90,6 +90,12 @@ func (t *trial) judgeSequence(all []record.Chore) {
 		})
 		t.check(afterEpilog, tidied, "job %d had its prolog on %s at %.2f, and no epilog by %.2f", c.Job, c.Node, c.Start, next)
 	}
+}
+
+// mayRejoin reports whether a node may have left its job after one prolog, and come back to it for another.
+func (t *trial) mayRejoin(first, second record.Chore) bool {
+	cluster, agent, _ := t.Locate(first.Node)
+	return first.Job == second.Job && (!first.OK() || union(t.during(shaken, cluster), t.during(out, agent)).touch(first.Start, second.Start))
 }
 
 // cannotStage reports whether one of a job's prepare commands is bound to fail.

@@ -31,6 +31,11 @@ var choreForgeries = []forgery{
 		f.Chores = append(f.Chores, record.Chore{Kind: record.Prolog, Node: "b01", Job: next, Start: 113, Last: 114}, later[2])
 		f.Chores[4].Job, f.Chores[4].Start, f.Chores[4].Last = next, 115, 116
 	}},
+	{afterEpilog, func(f *forge) {
+		again := f.withChores()[0]
+		again.Start, again.Last = again.Start-3, again.Start-2
+		f.Chores = append([]record.Chore{again}, f.Chores...)
+	}},
 	{afterScript, func(f *forge) { f.withChores()[2].Start = 111.9 }},
 	{choreLimit, func(f *forge) { f.withChores()[0].Start = 96 }},
 	{sickIsOut, func(f *forge) { f.withChores(); f.sick(97, 120) }},

@@ -164,15 +164,27 @@ func (h *history) follow(s *nodeStory, node string, u *use) (wrong string) {
 		wrong = "with no fresh prolog of its own"
 	case u.kind == runUse && h.stagesIn(u) && !own(s.stage):
 		wrong = "with no stage-in"
+	case u.kind == prologUse && h.rejoins(s.untidy, node, u):
 	case s.untidy != nil && (!own(s.untidy) || u.kind == prologUse) && h.owesEpilog(s, node, u.from):
 		wrong = "with no epilog since it was " + s.untidy.String()
 	}
 	if s.untidy, s.stage = u, nil; u.kind == stageUse && u.ok {
 		s.stage = u
-	} else if s.prolog = nil; u.kind == prologUse && u.ok {
+	} else if u.kind == prologUse && u.ok {
 		s.prolog = u
+	} else if u.kind != stageUse { // A stage-in that is stopped undoes no prolog.
+		s.prolog = nil
 	}
 	return wrong
+}
+
+// rejoins reports whether a node may have had to leave its job since its last use, which may be nil, and so comes back to it with a prolog.
+func (h *history) rejoins(last *use, node string, prolog *use) bool {
+	if last == nil || last.id != prolog.id {
+		return false
+	}
+	struck := h.faults.on(&record.Run{Cluster: last.cluster, Nodes: node}).during(last.from-lag, prolog.from, silent|nodeLost, []string{last.cluster})
+	return struck || last.attempt == prolog.attempt && (last.kind != runUse && !last.ok || len(h.Upkeep) > 0)
 }
 
 // stagesIn reports whether all the pieces that a run may be of have a stage-in.
