@@ -191,3 +191,32 @@ func TestTheOtherNodesOfAJobInDoubtComeFreeOnceItHasSurelyStopped(t *testing.T) 
 		s.wantAt(1500, "next", completed)
 	})
 }
+
+func TestTheEpilogsOfAnAttemptThatLostAMachineComeBeforeTheNext(t *testing.T) {
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		s := withEpilogs(t, 2)
+		s.send(1, job("j", "ann", 1000, append([]trace.Piece{on("a", 3)}, partners...)...))
+		s.RunUntil(100)
+		s.silence(trace.Die, "a1", 0)
+		r := s.finish(2500)
+		r.wantCompleted("j")
+		for _, run := range r.runs("j") {
+			if tidied := slices.ContainsFunc(r.Epilogs, func(e record.Chore) bool { return e.Nodes == "a2" && e.Start < run.Start }); run.Attempt > 1 && !tidied {
+				t.Errorf("a2 had no epilog before %+v", run)
+			}
+		}
+	})
+}
+
+func TestAWidePieceKeepsASpareUntilItsEnd(t *testing.T) {
+	line := prolog("a[1-40]", 5, 5)
+	line.Epilog = []float64{2, 2}
+	s := newStage(t, 40, sim.Options{}, line)
+	s.send(0, ailing("a2", trace.Launch))
+	s.send(1, job("w", "ann", 100, on("a", 32), on("b", 1)))
+	s.send(20, job("rest", "bob", 10, on("a", 7)))
+	r := s.finish(300)
+	r.wantNoFalseStart("w")
+	r.wantEpilogsApart("w")
+	r.wantStart("rest", 25, 26)
+}

@@ -21,6 +21,9 @@ import (
 // renudge is how long a prepared hold waits to nudge again after the parent has asked in vain. It doubles.
 const renudge = 250 * time.Millisecond
 
+// nodesPerKeptSpare bounds the spares whose epilogs must wait, and which so stay idle for the whole run.
+const nodesPerKeptSpare = 32
+
 // A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
 // hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle. Until then one is earmarked.
 const (
@@ -94,8 +97,11 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), b.untilOf(h, i), func() { b.reviewHold(h) }
 		p.promised, p.uncapped = true, part.Booked || part.WasBooked || part.Evicts
 		if h.Row.Phase == preparing {
-			if p.want = p.piece.Nodes; h.Row.Spared && !b.preparer.times.waits(p.piece) {
+			if p.want = p.piece.Nodes; h.Row.Spared {
 				p.spares = planner.SparesFor(p.want)
+			}
+			if b.preparer.times.waits(p.piece) {
+				p.spares = min(p.spares, p.want/nodesPerKeptSpare)
 			}
 		}
 		if i < len(h.Row.StageInsCharged) {

@@ -248,8 +248,8 @@ func (r *preparer) count(p *preparation) {
 		spareUntil = now.Add(core.StartWindow)
 	}
 	sparesBack := spareUntil.Add(r.longestTail(p.piece))
-	if sparesBack == until {
-		sparesBack-- // Two spans that are alike would count as one.
+	if sparesBack == until || r.times.waits(p.piece) {
+		sparesBack = until - 1 // Two spans that are alike would count as one.
 	}
 	r.charge(p)
 	usable := func(lot int) bool { return r.planner.Open(lot, int64(until)) }

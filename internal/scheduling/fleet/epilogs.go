@@ -62,9 +62,11 @@ func (f *Fleet) RunsEpilogs(job uint64) bool {
 func (f *Fleet) underWay(job uint64) bool {
 	t := f.traces[job]
 	return t != nil && len(t.berths) > 0 || slices.ContainsFunc(f.runsByJob[job], func(r *Run) bool {
-		return r.Status.Ended == 0 && (!r.decided() || r.Status.Silence == nil || slices.ContainsFunc(r.shares, f.mayBeRunning))
+		return r.Status.Ended == 0 && (!r.stopsUnheard() || slices.ContainsFunc(r.shares, f.mayBeRunning))
 	})
 }
+
+func (r *Run) stopsUnheard() bool { return r.decided() && r.Status.Silence != nil }
 
 func (f *Fleet) mayBeRunning(s *share) bool {
 	return !s.row.Kept && (s.agent.state == present || f.env.Now() < f.surelyStopped(s))
@@ -93,16 +95,14 @@ func (f *Fleet) epilogsDue(job uint64) (nodes []int32) {
 }
 
 // orderEpilogs has those of a job's that are due begin, if they may. It returns when to look again, though nothing has changed.
-func (f *Fleet) orderEpilogs(job uint64) core.Time {
-	due := f.epilogsDue(job)
-	if due == nil {
+func (f *Fleet) orderEpilogs(t *trace) core.Time {
+	f.offerBack(t)
+	job, due := t.job, f.epilogsDue(t.job)
+	if due == nil || f.underWay(job) && !slices.ContainsFunc(f.runsByJob[job], (*Run).stopsUnheard) {
 		return core.Never
 	}
-	if f.underWay(job) {
-		return f.offerBack(job)
-	}
 	exitCode, may := f.epilogHost.MayRunEpilogs(job)
-	if !may || f.mayRunUnseen(job) {
+	if !may || f.underWay(job) || f.mayRunUnseen(job) {
 		return f.env.Now().Add(epilogPoll)
 	}
 	now := f.env.Now()
@@ -114,21 +114,21 @@ func (f *Fleet) orderEpilogs(job uint64) core.Time {
 	return core.Never
 }
 
-// offerBack has a job's berths and runs look at the nodes that wait for it, in case they lack any.
-func (f *Fleet) offerBack(job uint64) (again core.Time) {
-	again = core.Never
-	for _, b := range f.traces[job].berths {
+// offerBack has a job's berths and runs look at the nodes that wait for it, once, in case they lack any.
+func (f *Fleet) offerBack(t *trace) {
+	waiting := f.waitingFor(t.job, "")
+	if slices.Equal(waiting, t.offered) {
+		return
+	}
+	t.offered = waiting
+	for _, b := range t.berths {
 		b.changed()
 	}
-	for _, r := range f.runsByJob[job] {
+	for _, r := range f.runsByJob[t.job] {
 		if r.mending() {
 			f.reviewSoon(r)
 		}
-		if r.Status.Silence != nil && r.decided() {
-			again = f.env.Now().Add(epilogPoll)
-		}
 	}
-	return again
 }
 
 // sendEpilogOrders gives an agent one for each exit code of the scripts that last used some of its nodes.

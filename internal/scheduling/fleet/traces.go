@@ -19,6 +19,8 @@ type trace struct {
 	epilogs  map[int32]bool
 	// saved has the nodes of those epilogs that a new leader would know of.
 	saved []int32
+	// offered has those that its berths and runs have been told that they may take back.
+	offered []int32
 	// unplaced is the limit of a stage-in that may be on any node, or zero.
 	unplaced time.Duration
 	// held has the berths that wait to stage in.
@@ -175,7 +177,7 @@ func (f *Fleet) reviewTrace(t *trace) {
 		t.unplaced = 0
 		f.env.Delete(unplacedKey(t.job))
 	}
-	next = min(next, f.orderEpilogs(t.job))
+	next = min(next, f.orderEpilogs(t))
 	f.saveEpilogs(t)
 	f.epilogHost.OwesEpilogs(t.job, len(t.epilogs) > 0)
 	f.timers.Stop(&t.timer)

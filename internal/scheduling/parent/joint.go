@@ -209,7 +209,7 @@ func (n *negotiator) longOutOfStep(l *link) bool {
 // queueAfresh follows any change by which the children drop or replace w's parts, and their joint start with them.
 // A round queues them again. If none can begin yet, they must not wait for that.
 func (n *negotiator) queueAfresh(w *workflow) {
-	watch := w.eligible() && (n.fencedLoss(w.id) != nil || n.lingers(w) || closedLink(w.parts) != nil)
+	watch := w.eligible() && (n.fencedLoss(w.id) != nil || n.lingers(w) || n.epilogsMayRun(w.id) || closedLink(w.parts) != nil)
 	for _, pt := range w.parts {
 		pt.openings, pt.aim = openings{}, aim{}
 		if watch {

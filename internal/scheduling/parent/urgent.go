@@ -29,7 +29,7 @@ func (n *negotiator) orderEviction(w *workflow) {
 	for _, pt := range w.parts {
 		if pt.wire.Evicts && pt.evictsFor != w.row.Revision && w.every(committed) {
 			pt.evictsFor = w.row.Revision
-			order := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Evict: true}
+			order := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Evict: true, AfterEpilogs: n.epilogsMayRun(w.id)}
 			n.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Commit{Commit: order}})
 		}
 	}
