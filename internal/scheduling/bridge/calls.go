@@ -37,7 +37,9 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))
 	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
 		p.latest = m
-		p.note()
+		if p.note(); p.hold.row.Phase == launched && b.view != nil {
+			b.timeProlog(p) // A slow controller may be scanned too seldom for that.
+		}
 		if j := p.job(); j != nil && (m.Share.GetUnfit() != "" || m.Share.GetCostsTry()) {
 			b.suspect(p.hold, j.First)
 		}

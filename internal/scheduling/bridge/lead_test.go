@@ -17,3 +17,17 @@ func TestTheTimeThatAJobRunsPastItsLimitIsNoEpilog(t *testing.T) {
 		t.Errorf("its epilog is taken to have lasted %v", took)
 	}
 }
+
+func TestAPrologIsTimedThoughNoScanComesAsItEnds(t *testing.T) {
+	f := atGate(t)
+	f.slurm.state.Prologs, f.call.Ready, f.slurm.job(f.pilot).Start = 1, false, f.env.Time
+	f.pass(3)
+	f.slurm.away = true
+	f.pass(5)
+	f.call.Ready = true
+	f.pass(1)
+	f.slurm.away = false
+	if f.pass(2); len(f.state.Prologs) == 0 {
+		t.Error("the bridge has learnt nothing")
+	}
+}
