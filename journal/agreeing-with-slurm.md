@@ -65,6 +65,7 @@ The second is the way to close it, with a new version of the API. For now `sbatc
 
 **A rank job that lingered on 26.** We first suspected a late question of the parent's, and traced the bridge's line in vain. The job was a guest's, of the account `nobody`, and 26.05's `scancel` calls that name invalid.
 It takes the number. `TestBridgeNeedsNoPilotForAListenerThatIsLate` waits there for ever for an empty queue without that.
+On 26.05 `TestBridgeRunsAGuestAsItsAccountAndTellsItsHomeNothingElse` still fails: Slurm refuses that guest's job though its account has been added. The name `nobody` is the likely cause, which was not shown.
 
 **Accounting.** On both later Debians `slurmdbd` died at its first query if it had had to make its database. A test's cluster now makes that first.
 
