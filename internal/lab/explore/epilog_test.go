@@ -9,3 +9,7 @@ func TestAnOrderToEvictLetsNoPrologBeginBesideAnEpilog(t *testing.T) { wantPass(
 func TestANodeThatWaitsForARunWhichLacksAnotherIsOfferedOnce(t *testing.T) {
 	wantPass(t, 193687838582115349)
 }
+
+func TestAFallBackBesideAStageInLeavesNoNodeWaitingForItsEpilog(t *testing.T) {
+	wantPass(t, 4398046512202)
+}

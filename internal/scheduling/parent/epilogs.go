@@ -15,8 +15,9 @@ import (
 )
 
 // A workflow and its epilogs take turns, on all clusters together:
-//  1. A cluster is allowed to run the epilogs that it owes only while nothing of the workflow can be running, or be given nodes.
-//  2. That is saved first. Until the cluster has paid, or its epilogs have surely ended, no cluster may name nodes for the workflow.
+//  1. Between two attempts it is the turn of each cluster that owes epilogs, and that is saved. Until it has paid, or its epilogs have
+//     surely ended, no cluster may name nodes for the workflow.
+//  2. A cluster is told to run them only once nothing of the workflow can be running.
 //  3. Dependents wait until all have paid.
 
 // epilogPoll is how often a debt is looked at while it waits for a fence, a restore or a stage-in.
@@ -125,13 +126,16 @@ func (r *runner) reviewEpilogs(job uint64) {
 		l, allowed := r.link(int(group)), slices.Contains(d.row.Allowed, group)
 		serial, asked := d.asked[group]
 		switch over := l.closedAt.Add(lingerPatience + l.cluster.Epilog.Limit); {
-		case l.open && asked && (allowed || rests):
-			if delete(d.asked, group); !allowed {
+		case l.open && asked && (rests || r.betweenAttempts(job)):
+			if !allowed {
 				d.row.Allowed = append(d.row.Allowed, group)
 				r.saveDebt(d)
 			}
-			leave := &wire.EpilogDebt{Job: job, Serial: serial, ExitCode: r.hetjobsExitCode(job)}
-			r.send(l, &wire.ToChild{Body: &wire.ToChild_AllowEpilogs{AllowEpilogs: leave}})
+			if rests {
+				delete(d.asked, group)
+				leave := &wire.EpilogDebt{Job: job, Serial: serial, ExitCode: r.hetjobsExitCode(job)}
+				r.send(l, &wire.ToChild{Body: &wire.ToChild_AllowEpilogs{AllowEpilogs: leave}})
+			}
 		case l.open || !allowed:
 		case now < over:
 			next = min(next, over)
@@ -148,6 +152,12 @@ func (r *runner) reviewEpilogs(job uint64) {
 	}
 }
 
+// betweenAttempts reports whether a workflow is live, and no cluster may name nodes for it yet.
+func (g *registry) betweenAttempts(job uint64) bool {
+	w := g.live[job]
+	return w != nil && (!w.decided() || w.committed() && g.epilogsMayRun(job))
+}
+
 // rests reports whether nothing of a job can be running on any cluster. If something can, it returns when that may end with no news.
 func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	job, poll := d.row.Job, r.env.Now().Add(epilogPoll)
@@ -158,7 +168,7 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 			d.stoppedBy = r.env.Now().Add(longestFence + r.site.Policy.NodeTimeout + r.longestStop(job))
 		}
 		rests, until = r.env.Now() >= d.stoppedBy, d.stoppedBy
-	case w != nil && w.decided():
+	case w != nil && !r.betweenAttempts(job):
 		d.stoppedBy, until = 0, core.Never
 	case w != nil:
 		hidden := r.fencedOn(job, w.groups()) || r.mayBeFoundOn(job, w.groups()) || r.lobby.BehindFence(job) != ""
