@@ -24,9 +24,9 @@ func restoreGroup(cmd *cobra.Command, dir folder.Folder, b *backup.Backup, name 
 	if err != nil {
 		return fmt.Errorf("one scheduler is restored only in its site's own folder: %w", err)
 	}
-	group, fate := core.ParentGroup, "Workflows that the clusters have go on. Other later ones are gone."
+	group, fate := core.ParentGroup, "Its later workflows are gone, and all that are running will be stopped."
 	if cluster := s.Cluster(name); cluster != nil {
-		group, fate = cluster.Group, "Its later jobs are gone, and so are its pieces of running workflows."
+		group, fate = cluster.Group, "Its later jobs are gone, and all that runs on its nodes will be stopped."
 	} else if name != site.ParentName {
 		return badInput(fmt.Errorf("unknown scheduler %.80q%s", name, suggest.Hint(name, append(s.ClusterNames(), site.ParentName))))
 	}

@@ -25,12 +25,13 @@ import (
 //  2. A share is forgotten only on the scheduler's order, so it cannot be started twice.
 //  3. Whatever fell due is done before any order is read, so an order cannot undo it.
 type Agent struct {
-	env       core.Env
-	host      string
-	scheduler core.Peer
-	greeting  *wire.Greeting
-	scripts   Scripts
-	keep      func(*wire.Progress)
+	env        core.Env
+	host       string
+	scheduler  core.Peer
+	greeting   *wire.Greeting
+	scripts    Scripts
+	keep       func(*wire.Progress)
+	lastOrders lastOrders
 
 	nodes  map[int32]*node
 	named  map[string]*node
@@ -111,7 +112,7 @@ func Layout(cluster *site.Cluster, number int) uint64 {
 func (a *Agent) Connected(core.Peer) {
 	a.catchUp()
 	a.takeReport()
-	inventory := &wire.FromAgent{Greeting: a.greeting, Troubles: slices.Clone(a.health.unsaved)}
+	inventory := &wire.FromAgent{Greeting: a.greeting, LastOrders: a.lastOrders.list(), Troubles: slices.Clone(a.health.unsaved)}
 	for _, i := range slices.Sorted(maps.Keys(a.nodes)) {
 		if a.nodes[i].down {
 			inventory.Down = append(inventory.Down, i)
@@ -120,28 +121,11 @@ func (a *Agent) Connected(core.Peer) {
 	for _, id := range slices.Sorted(maps.Keys(a.shares)) {
 		s := a.shares[id]
 		state := s.snapshot()
-		state.Job, state.Nodes, state.Origin = s.job, s.nodes, originOf(s.order)
+		state.Job, state.Nodes, state.Label = s.job, s.nodes, s.order.GetLabel()
 		inventory.Shares = append(inventory.Shares, state)
 	}
 	a.listSteps(inventory)
 	a.send(inventory)
-}
-
-// originOf returns nil for no order, and for a workflow's, which a restored cluster does not take over.
-func originOf(order *wire.StartShare) *wire.ShareState_Origin {
-	if order == nil || order.Lease != 0 {
-		return nil
-	}
-	task := order.Task
-	origin := &wire.ShareState_Origin{
-		Attempt: order.Attempt, FalseStarts: task.GetFalseStarts(), Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
-		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
-		Lost: order.Lost, Number: order.Number, Array: task.GetArrayId(), Account: task.GetAccount(), User: task.GetUser(),
-	}
-	if task.GetPrepareLimit() != 0 {
-		origin.Numbered = order.Setting.GetNodes()
-	}
-	return origin
 }
 
 // Disconnected changes nothing: shares run on without a scheduler.
@@ -150,6 +134,7 @@ func (a *Agent) Disconnected(core.Peer) {}
 // Receive carries out an order.
 func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	a.catchUp()
+	a.lastOrders.note(msg.GetToAgent().GetEpoch(), a.env.Now())
 	switch order := msg.GetToAgent().GetBody().(type) {
 	case *wire.ToAgent_Prepare:
 		a.prepare(order.Prepare)

@@ -31,8 +31,7 @@ type book struct {
 	link      *uplink.Link
 	state     *rows.ChildState
 	// These are the child's.
-	whyNotLonger    func(*occupant, time.Duration) string
-	mayStageInTwice func(*hold) bool
+	whyNotLonger func(*occupant, time.Duration) string
 
 	holds   map[uplink.Attempt]*hold
 	weights holdWeights

@@ -35,7 +35,8 @@ type Child struct {
 	loaded  loadedRows
 	// machines is pending until the next look at where the agents run.
 	machines timers.Timer
-	finds    finds
+	// oldStarts wait for their array tasks to be made.
+	oldStarts []fleet.OldStart
 
 	link      link
 	book      book
@@ -79,7 +80,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c}, records)
 	c.lobby.TellAgents = c.fleet.TellProgress
-	c.lobby.MayLast = c.mayLast
+	c.lobby.MayLast, c.lobby.MayUseKey, c.fleet.KeyOf = c.mayLast, c.mayUseKey, c.keyOf
 	c.lobby.MayLinger = c.mayLinger
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
 	c.planner.EvictWith(evictor{c})
@@ -98,10 +99,10 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
 		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{}, whyNotLonger: c.whyNotLonger, state: c.state,
-		mayStageInTwice: c.mayStageInTwice,
 	}
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
+	c.link.Marks = func() *wire.JobNews { return c.lobby.Marks(core.ParentGroup) }
 	c.link.quotePrepared = c.book.quotePrepared
 	c.keeper.Child, c.link.Reserve, c.link.AllowEpilogs = c, c.keeper.reserve, c.epilogs.allow
 	c.planner.ReserveWith(&c.keeper)

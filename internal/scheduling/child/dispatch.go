@@ -128,7 +128,6 @@ func (c *Child) launch(j *job, take []int32) bool {
 	if d := &c.dispatcher; size > 0 && !sent {
 		d.sent, d.bytes = append(d.sent, sentScript{run, size, now, d.bytes}), d.bytes+size
 	}
-	j.row.Unseen = 0
 	c.markRunning(j, run, now)
 	return true
 }

@@ -30,7 +30,7 @@ type epilogDebt struct {
 
 // MayRunEpilogs implements fleet.EpilogHost.
 func (e *epilogs) MayRunEpilogs(job uint64) (exitCode int32, may bool) {
-	if e.lobby.Predates(job) && (!e.heardAllMachines() || !e.finds.Empty()) {
+	if e.lobby.Predates(job) && !e.oldWorkHasStopped() {
 		return 0, false
 	}
 	if debt := e.debts[job]; debt != nil {

@@ -67,7 +67,7 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.Row.Phase == preparing {
 		return b.preparedNodes(h, now)
 	}
-	if h.Row.AfterEpilogs || b.preparer.holdLingers(h) || b.fleet.RunsEpilogs(h.id.Job) || b.mayStageInTwice(h) {
+	if h.Row.AfterEpilogs || b.preparer.holdLingers(h) || b.fleet.RunsEpilogs(h.id.Job) {
 		return nil
 	}
 	takes := b.trimHold(h, b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now))

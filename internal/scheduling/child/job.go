@@ -1,7 +1,6 @@
 package child
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -65,9 +64,6 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 		Id: id, Spec: spec, Ticket: ticket,
 		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: jobspec.FirstAttempt(id, c.state.Restored),
 	}
-	if id/core.MaxGroups <= c.state.Restored {
-		row.Unseen = fleet.StartRank(1, 0)
-	}
 	if script := spec.Pieces[0].Script; script != nil {
 		c.env.Put(core.NumberKey(tablePaths, row.Id), jobspec.Paths(script))
 		row.Spec, row.HasScript = proto.CloneOf(spec), true
@@ -114,7 +110,7 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 		j.Dequeue()
 	}
 	c.unprepare(j)
-	j.row.State, j.row.Until, j.row.Requeue = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j), nil
+	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j)
 	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Portion: run.Status.GetPortion(), Started: int64(now)}, 0, ""
 	c.saveJob(j)
 	c.followJob(j, run)
@@ -145,6 +141,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 		return
 	}
 	c.occupancy.jobs--
+	row.Restored = row.Restored || c.fleet.IsOld(j.runID())
 	shunned := c.fleet.Shunned(j.runID())
 	c.fleet.Forget(j.runID())
 	if status.Fence != 0 {
@@ -159,7 +156,10 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	case v.Fate == jobspec.Fails && !row.Restored:
 		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, v.Why)
 	default:
-		c.requeue(j, status)
+		restored := row.Restored
+		if c.requeue(j, status); restored && v.Exited != 0 {
+			c.lobby.Follow(j.ID, v)
+		}
 		return
 	}
 	row.Run = status
@@ -197,7 +197,6 @@ func (c *Child) note(j *job, text string) {
 func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.lobby.Forfeit(j.ID, j.spec, status)
 	row := j.row
-	before := slices.Clone(row.History)
 	if status.Started != 0 {
 		row.History = withAttempt(row.History, status)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
@@ -208,16 +207,14 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		c.note(j, "requeued: "+lossOf(status))
 	}
 	jobspec.DateRequeue(row.History, status)
-	if row.Restored {
-		row.Requeue = &rows.ChildJob_Requeue{Attempt: row.Attempt, At: int64(c.env.Now()), NodeSeconds: jobspec.Used(j.Asked(), status), History: before}
-	} else {
+	if !row.Restored {
 		j.noteLate(j.ending(status))
 	}
 	if !j.mayHaveRun(status) {
 		row.FalseStarts++
 	}
 	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
-	row.Attempt++
+	row.Attempt = lobby.NextAttempt(row.Ticket, row.Attempt)
 	row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	row.NodeSeconds += jobspec.Used(j.Asked(), status)
 	j = c.redescribe(j)

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -56,6 +57,9 @@ func (l *link) connected() {
 	l.saveLoss(0)
 	l.Connected()
 	l.lobby.Connected(core.ParentGroup)
+	if len(l.state.OldPieces) > 0 {
+		l.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{OldPieces: slices.Clone(l.state.OldPieces)}}})
+	}
 	l.planner.ParentConnected()
 	l.timers.Set(&l.rewatch, l.env.Now().Add(rewatchWithin), l.planner.WithdrawUnmentioned)
 }
@@ -120,7 +124,6 @@ func (l *link) Withdraw(job uint64)               { l.planner.Withdraw(job) }
 func (l *link) Aims(m *wire.Aims)                 { l.planner.Aims(m) }
 func (l *link) AskEstimates(m *wire.AskEstimates) { l.estimate(m) }
 func (l *link) Decline(m *wire.Decline)           { l.planner.Decline(m) }
-func (l *link) JobNews(m *wire.JobNews)           { l.lobby.Receive(core.ParentGroup, m) }
 func (l *link) Expire()                           { l.planner.WithdrawAll() }
 
 // renumber drops a waiting part whose submission was never saved, and whose number is another's now.
@@ -150,4 +153,9 @@ func (l *link) adviseIn(session uint64, answer *wire.ToParent) {
 	if l.session == session {
 		l.Advise(answer)
 	}
+}
+
+func (l *link) JobNews(m *wire.JobNews) {
+	l.dropOldPieces(m.OldPieces)
+	l.lobby.Receive(core.ParentGroup, m)
 }

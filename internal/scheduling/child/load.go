@@ -178,11 +178,7 @@ func (c *Child) Start() {
 	c.presumeOldStageIns(savedLayouts)
 	c.planner.Reserve(c.keeper.rows)
 	c.lobby.Start()
-	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
-		if j := c.jobs.get(id); j != nil && j.row.Restored {
-			c.forgetStart(j)
-		}
-	}
+	c.fleet.EnterEpoch(c.state.Epoch, c.state.Closed)
 	c.followMachines()
 	now, c.loaded = now.Add(-c.loaded.waited), loadedRows{}
 	c.planner.Start()

@@ -138,12 +138,7 @@ func (c host) AwaitsNews(id uint64, then func()) bool {
 	return true
 }
 
-func (c host) Resume() {
-	c.planner.Replan()
-	if c.lobby.HasFence() {
-		c.followMachinesSoon()
-	}
-}
+func (c host) Resume() { c.planner.Replan() }
 
 // mayLast is the lobby's MayLast.
 func (c *Child) mayLast(id uint64, limit float64) error {

@@ -67,9 +67,6 @@ func (c *Child) mend() {
 		if o.run.Wants() == 0 || c.fleet.StagesAstray(o.run.ID.Job) {
 			continue
 		}
-		if c.mayHaveUnheardShares(o.run) {
-			continue
-		}
 		need := plan.Need{Nodes: o.run.Wants(), Classes: c.cluster.Matching(o.piece)}
 		undo := c.planner.AsTenant(o.run.ID.Job)
 		take := c.planner.RoomForRun(need, o.priority(), int64(o.until), c.fleet.Free())

@@ -233,7 +233,7 @@ func (c *Child) bookWindow(w window) error {
 // An armed workflow counts as running: its partners may already have been told to go.
 // So does a job that is being stopped, which has its grace, or may be out of reach.
 func (c *Child) overlapping(w window) []uint64 {
-	jobs := c.fleet.StraysReaching(w.nodes, core.Time(w.from()))
+	var jobs []uint64
 	for _, node := range w.nodes {
 		if run := c.fleet.RunOn(node); run != nil && c.reaches(run, w) {
 			jobs = append(jobs, run.ID.Job)

@@ -3,18 +3,9 @@ package child
 import "tutti/internal/contract/wire"
 
 func (b *book) Describe(remnant *wire.Remnant) {
-	h := b.find(remnant.Job, remnant.Attempt)
-	if h == nil {
-		return
-	}
-	remnant.Part = h.Row.Part
-	for _, run := range h.runs {
-		remnant.Tasks = append(remnant.Tasks, run.Ordered())
+	if h := b.find(remnant.Job, remnant.Attempt); h != nil {
+		if remnant.Part = h.Row.Part; len(h.runs) > 0 {
+			remnant.Name = h.runs[0].Name()
+		}
 	}
 }
-
-// RestoredAlone implements lobby.Seeker.
-func (c host) RestoredAlone() bool { return c.state.RestoredAlone }
-
-// Seeks implements lobby.Seeker. Nobody else has a cluster's jobs.
-func (c host) Seeks(uint64) bool { return false }

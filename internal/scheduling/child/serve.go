@@ -173,6 +173,9 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 	if !c.fleet.Settled() {
 		status.Warnings = append(status.Warnings, "its leader is new, and has yet to hear from some of its nodes")
 	}
+	if c.state.Closed {
+		status.Warnings = append(status.Warnings, closedWarning)
+	}
 	if !c.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}

@@ -112,7 +112,7 @@ func (f *Fleet) renewAgent(p *peer) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
-		if p.strays[id].going && p.lost[id] == nil && f.shares[id] == nil {
+		if p.strays[id].going && p.lost[id] == nil && f.shares[id] == nil && (p.old[id] == nil || p.old[id].frozenAt == 0) {
 			renewals = append(renewals, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence()))})
 		}
 	}

@@ -45,26 +45,28 @@ type Listener interface {
 //
 // Any method may set a timer or queue a change, so Advance must be called last.
 type Fleet struct {
+	// KeyOf, which may be nil, returns the key of an ordinary job, or nil.
+	KeyOf func(job uint64) *wire.StartedKey
+
 	env         core.SchedulerEnv
 	cluster     *site.Cluster
 	listener    Listener
 	nodeTimeout time.Duration
 
-	pool       *pool
-	names      hostlist.Table
-	lots       plan.Lots
-	drained    []int32            // the nodes that are
-	shelved    map[int32]string   // the drains of removed nodes
-	named      map[string]int32   // nil until it is needed
-	sliced     map[string][]int32 // likewise, the slices of each machine
-	agents     []peer             // by number, less one
-	runs       map[RunID]*Run
-	shares     map[uint64]*share
-	runsOf     map[uint64]int32   // by job, how many runs it has that are not superseded
-	runsByJob  map[uint64][]*Run  // those too
-	strayOn    map[uint64][]*peer // by job, the agents that have had a stray of it going
-	strayTasks map[uint64]uint64  // the arrays of such jobs
-	taken      []int32            // by class, the nodes of the shares that are counted
+	pool      *pool
+	names     hostlist.Table
+	lots      plan.Lots
+	drained   []int32            // the nodes that are
+	shelved   map[int32]string   // the drains of removed nodes
+	named     map[string]int32   // nil until it is needed
+	sliced    map[string][]int32 // likewise, the slices of each machine
+	agents    []peer             // by number, less one
+	runs      map[RunID]*Run
+	shares    map[uint64]*share
+	runsOf    map[uint64]int32   // by job, how many runs it has
+	runsByJob map[uint64][]*Run  // those too
+	strayOn   map[uint64][]*peer // by job, the agents that have had a stray of it going
+	taken     []int32            // by class, the nodes of the shares that are counted
 
 	// slice is usualSlice, except in tests.
 	slice  int
@@ -98,6 +100,7 @@ type Fleet struct {
 	exclusion exclusion
 
 	ledSince core.Time
+	epoch    epochState
 
 	timers                                  timers.Queue
 	settleTimer, refreshTimer, hearingTimer timers.Timer
@@ -122,7 +125,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
 		unsaved: map[string][]int32{},
-		strayOn: map[uint64][]*peer{}, strayTasks: map[uint64]uint64{}, runsOf: map[uint64]int32{}, runsByJob: map[uint64][]*Run{},
+		strayOn: map[uint64][]*peer{}, runsOf: map[uint64]int32{}, runsByJob: map[uint64][]*Run{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
@@ -151,7 +154,6 @@ func (f *Fleet) Start() {
 	}
 	f.ledSince = now
 	f.redate()
-	f.renewVacancies()
 	f.startHearing()
 	for _, r := range f.loaded {
 		r.decidedAt = now
@@ -299,9 +301,10 @@ func (f *Fleet) notify(r *Run) {
 }
 
 // send drops an order for an agent that has not reported. Its inventory will
-// show what it has missed.
+// show what it has missed. It also drops one to stop a share that must thaw first.
 func (f *Fleet) send(p *peer, order *wire.ToAgent) {
-	if p.state == present {
+	if p.state == present && !f.awaitsThaw(p, order.GetKill().GetShare()) {
+		order.Epoch = f.epoch.number
 		to := core.Peer{Group: f.cluster.Group, Agent: p.number}
 		f.env.Send(to, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: order}})
 	}

@@ -15,6 +15,7 @@ type stray struct {
 	job   uint64
 	nodes []int32
 	going bool
+	label *wire.StartLabel
 }
 
 // reconcile compares the ledger with an agent's inventory, and repeats the
@@ -29,7 +30,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	returned := p.state == silent
 	f.welcome(p)
-	f.unwatchStrays(p)
+	f.findOld(p, inventory)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
 	p.host, p.keepsProgress = inventory.Greeting.Host, inventory.Greeting.Progress != nil
@@ -59,9 +60,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		states[state.Share] = state
 		if s := f.shareOn(p, state.Share); s == nil || s.row.Kept {
 			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
-			if array := state.Origin.GetArray(); array != 0 && f.lacks(p, state) {
-				f.strayTasks[state.Job] = array
-			}
+			s := p.strays[state.Share]
+			s.label = state.Label
+			p.strays[state.Share] = s
 		}
 	}
 	f.killDoubles(p)
@@ -179,14 +180,13 @@ func (f *Fleet) restore(s *share) {
 }
 
 // disown keeps a stray's nodes out of use. One that is only armed is disarmed.
-// One that is going is left to its limit or lease, unless its job runs again: this
-// scheduler may be the one that has forgotten.
+// One of this epoch that is going is left to its limit or lease, unless its job runs again.
 func (f *Fleet) disown(p *peer, id, job uint64, nodes []int32, going bool) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n int32) bool { return !f.hosts(p.number, n) })
 	if p.strays == nil {
 		p.strays = map[uint64]stray{}
 	}
-	p.strays[id] = stray{job, nodes, going}
+	p.strays[id] = stray{job: job, nodes: nodes, going: going}
 	f.markStray(nodes, true)
 	if !going {
 		f.sendKill(p, id, wire.Outcome_OUTCOME_KILLED_ALONE)
@@ -207,7 +207,11 @@ func (f *Fleet) killDoubles(p *peer) {
 	}
 }
 
+// killStray leaves an old share its grace, for as long as nothing can start beside it.
 func (f *Fleet) killStray(p *peer, id uint64) {
+	if p.old[id] != nil && f.pool.closed {
+		return
+	}
 	order := &wire.KillShare{Share: id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true}
 	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 }
@@ -240,9 +244,9 @@ func (f *Fleet) addRun(r *Run) {
 	f.runsOf[r.ID.Job]++
 }
 
-// discount comes before a run, which may be nil, is superseded or leaves the ledger.
+// discount comes before a run, which may be nil, is replaced or leaves the ledger.
 func (f *Fleet) discount(r *Run) {
-	if r == nil || r.superseded || f.runs[r.ID] != r {
+	if r == nil || f.runs[r.ID] != r {
 		return
 	}
 	if f.runsOf[r.ID.Job]--; f.runsOf[r.ID.Job] == 0 {
@@ -253,7 +257,6 @@ func (f *Fleet) discount(r *Run) {
 func (f *Fleet) dropStray(p *peer, id uint64) {
 	if s, ok := p.strays[id]; ok {
 		delete(p.strays, id)
-		p.watched.end(id)
 		f.markStray(s.nodes, false)
 	}
 }

@@ -1,10 +1,8 @@
 package fleet
 
 import (
-	"cmp"
 	"encoding/binary"
 	"hash/fnv"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -51,62 +49,6 @@ func (f *Fleet) Relocates(agent int, g *wire.Greeting) bool {
 	return p.incarnation == 0 || p.machine != g.Machine || p.place != g.Place
 }
 
-// AllPresent reports whether those agents are all in touch, but for some, which are in order.
-func (f *Fleet) AllPresent(lingering []int32, but ...int32) bool {
-	for i := range f.agents {
-		if _, spared := slices.BinarySearch(but, int32(i+1)); !spared && f.agents[i].state != present && f.inUse(i+1, lingering) {
-			return false
-		}
-	}
-	return true
-}
-
-// KillUnwanted ends what an agent runs of some jobs, and the ledger lacks.
-func (f *Fleet) KillUnwanted(agent int, unwanted func(job uint64) bool) {
-	p := &f.agents[agent-1]
-	for _, id := range p.forgotten(unwanted) {
-		if !slices.Contains(p.watched.spared, id) {
-			f.killStray(p, id)
-		}
-	}
-}
-
-// KillUnadopted is KillUnwanted for one job, on every agent.
-func (f *Fleet) KillUnadopted(job uint64) {
-	for _, p := range f.strayOn[job] {
-		f.KillUnwanted(p.number, func(of uint64) bool { return of == job })
-	}
-}
-
-// Spare keeps both from killing a share in an agent's inventory, if it has been told to stop already. Its job's end or next start still does.
-func (f *Fleet) Spare(agent int, state *wire.ShareState) {
-	if w := &f.agents[agent-1].watched; state.Killed && state.FrozenAt == 0 {
-		w.spared = append(w.spared, state.Share)
-	}
-}
-
-// HasUnwanted reports whether any of those has yet to end.
-func (f *Fleet) HasUnwanted(unwanted func(job uint64) bool) bool {
-	for i := range f.agents {
-		if p := &f.agents[i]; len(p.strays) > 0 && len(p.forgotten(unwanted)) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// forgotten returns the strays of some jobs, but for those that were written off.
-func (p *peer) forgotten(of func(job uint64) bool) []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.strays)), func(id uint64) bool { return p.lost[id] != nil || !of(p.strays[id].job) })
-}
-
-// Ordered returns the task of a piece that has not been forgotten, with its script.
-func (r *Run) Ordered() *wire.Task {
-	task := proto.CloneOf(r.row.Task)
-	task.Script = cmp.Or(r.script, r.spentScript)
-	return task
-}
-
 // RunOf returns the run that a row is, or nil.
 func RunOf(key core.Key, value []byte) (*rows.FleetRun, error) {
 	if key.Table() != runTable {
@@ -115,3 +57,6 @@ func RunOf(key core.Key, value []byte) (*rows.FleetRun, error) {
 	row := &rows.FleetRun{}
 	return row, proto.Unmarshal(value, row)
 }
+
+// Name returns its job's.
+func (r *Run) Name() string { return r.row.Task.Name }

@@ -4,11 +4,9 @@ import (
 	"slices"
 
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/wire"
-	"tutti/internal/text/hostlist"
 )
 
-// A node keeps the number under which it has staged in, through replacements and restores.
+// A node keeps the number under which it has staged in, through replacements.
 
 // numberOldRun gives one of formats 1 to 6 the numbers that its script sees.
 func (f *Fleet) numberOldRun(r *Run) {
@@ -24,7 +22,7 @@ func (f *Fleet) numberOldRun(r *Run) {
 			r.row.Numbered = append(r.row.Numbered, *s.row.Recruit.Replaces)
 		}
 	}
-	r.row.Numbered = slices.DeleteFunc(r.row.Numbered, func(n int32) bool { return n == unknownNode })
+	r.row.Numbered = slices.DeleteFunc(r.row.Numbered, func(n int32) bool { return n < 0 })
 	f.save(r)
 }
 
@@ -62,45 +60,4 @@ func (f *Fleet) vacancyFor(r *Run, node int32, open []*rows.FleetVacancy) int32 
 		}
 	}
 	return first
-}
-
-// takeNumber gives a recruit that has been found the one under which it staged in.
-func takeNumber(r *Run, state *wire.ShareState) {
-	if i := int(state.Origin.Number) - 1; 0 <= i && i < len(r.row.Numbered) {
-		if own := slices.Index(r.row.Numbered, state.Nodes[0]); own >= 0 { // It was lost under another number, and has come back.
-			r.row.Numbered[own] = r.row.Numbered[i]
-		}
-		r.row.Numbered[i] = state.Nodes[0]
-	}
-}
-
-// adoptNumbers numbers an adopted run's nodes, if its lead has told of that. It returns the lost nodes whose numbers are free.
-func (f *Fleet) adoptNumbers(r *Run, found []*foundShare) (lost []int32) {
-	unnumbered := map[int32]bool{}
-	for _, each := range found {
-		if _, err := f.find(each.state.Origin.Numbered, nil); err == nil {
-			names, _ := hostlist.Expand(each.state.Origin.Numbered) // find has read it.
-			for _, name := range names {
-				r.row.Numbered = append(r.row.Numbered, f.named[name])
-			}
-		}
-		for _, n := range each.state.Nodes {
-			unnumbered[n] = true
-		}
-	}
-	for _, each := range found {
-		takeNumber(r, each.state)
-	}
-	for _, n := range r.row.Numbered {
-		if !unnumbered[n] {
-			lost = append(lost, n)
-		}
-		delete(unnumbered, n)
-	}
-	for _, each := range found {
-		if n := each.state.Nodes[0]; unnumbered[n] && len(lost) > 0 { // Its order is of format 6.
-			r.row.Numbered[slices.Index(r.row.Numbered, lost[0])], lost = n, lost[1:]
-		}
-	}
-	return lost
 }

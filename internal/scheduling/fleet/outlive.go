@@ -132,7 +132,6 @@ func (f *Fleet) noteLoss(s *share, loss *wire.End) {
 	changes.FeltUntil = int64(f.env.Now().Add(feltFor))
 	r.row.Spare -= int32(len(s.row.Nodes))
 	if r.replaces() && !r.over() {
-		r.noteLost(s.row.Id)
 		for _, node := range s.row.Nodes {
 			r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: node, Due: f.dueAfter(r, loss.At)})
 		}

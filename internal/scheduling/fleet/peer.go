@@ -47,7 +47,9 @@ type peer struct {
 	lost   map[uint64]*share
 
 	suspicion suspicion
-	watched   watchedStrays
+	// old has its shares from earlier epochs, and cleared is set once it has been heard to have none.
+	old     map[uint64]*oldShare
+	cleared bool
 }
 
 // Connected notes a new session. Nothing changes until the agent's inventory comes.
@@ -93,6 +95,7 @@ func (f *Fleet) Disconnected(agent int) {
 func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 	var ended []uint64
 	for _, state := range states {
+		f.hearOld(p, state)
 		s := f.shareOn(p, state.Share)
 		if state = f.screen(s, state); state == nil {
 			continue
@@ -190,7 +193,6 @@ func (f *Fleet) silence(p *peer) {
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
 	f.hearing.join(p)
 	f.saveSilence(p)
-	f.outwaitStrays(p)
 	f.stirAll(p)
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {

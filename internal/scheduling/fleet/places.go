@@ -47,7 +47,6 @@ func (f *Fleet) announce(r *Run) {
 		return
 	}
 	r.stale = false
-	f.seatRejoined(r)
 	f.keepNumbers(r)
 	was := r.Status
 	if slices.ContainsFunc(r.shares, (*share).member) {
@@ -55,7 +54,7 @@ func (f *Fleet) announce(r *Run) {
 	}
 	f.noteAwaited(r)
 	if is := r.Status; is.Nodes != was.Nodes || is.Lead != was.Lead {
-		is.Changes.Version = r.versionAfter(was.Changes.Version)
+		is.Changes.Version = was.Changes.Version + 1
 	}
 	f.sendRoster(r)
 	f.sendPlaces(r)
@@ -67,7 +66,7 @@ func (f *Fleet) noteAwaited(r *Run) {
 		r.Status.Ready, r.Status.LastWords = false, ""
 	}
 	if awaits != changes.Awaits {
-		changes.Awaits, changes.Version = awaits, r.versionAfter(changes.Version)
+		changes.Awaits, changes.Version = awaits, changes.Version+1
 	}
 	if awaits == "" {
 		changes.FeltUntil = min(changes.FeltUntil, int64(f.env.Now().Add(feltFor)))
@@ -81,8 +80,8 @@ func (f *Fleet) awaits(r *Run) string {
 		lost = append(lost, v.Node)
 	}
 	switch {
-	case slices.Contains(lost, unknownNode):
-		return "the replacement of " + f.lostName(unknownNode)
+	case lost != nil && slices.Min(lost) < 0:
+		return "the replacement of " + f.lostName(-1)
 	case lost != nil:
 		return "the replacement of " + f.shortList(f.inOrder(lost))
 	case r.row.RestartBy != 0:
@@ -116,3 +115,11 @@ func (f *Fleet) sendPlaces(r *Run) {
 
 // meeting returns the run's with the present leads and ports, for a script that starts again.
 func (r *Run) meeting() *wire.Meeting { return jobspec.MeetingAt(r.row.Meeting, r.places()) }
+
+// lostName allows for the runs of formats 6 and 7 that a restore had found short of nodes, without knowing of which.
+func (f *Fleet) lostName(node int32) string {
+	if node < 0 {
+		return "a lost node"
+	}
+	return f.cluster.Nodes[node].Name
+}

@@ -18,6 +18,8 @@ type pool struct {
 	// order[lot] lists a lot's nodes as the site file does, and stretches[lot] has those that are free.
 	order     [][]int32
 	stretches []stretches
+	// closed keeps every node from being free.
+	closed bool
 }
 
 type node struct {
@@ -106,7 +108,7 @@ func (p *pool) mark(n *node) { p.stretches[n.bin.lot].mark(n.place, n.bin.open &
 // update must follow each change to a node.
 func (p *pool) update(i int32) {
 	n := &p.nodes[i]
-	p.setEmpty(n, n.share == nil && n.step == idle && !n.down && !n.stray && n.drained == "")
+	p.setEmpty(n, n.share == nil && n.step == idle && !n.down && !n.stray && n.drained == "" && !p.closed)
 }
 
 func (p *pool) setEmpty(n *node, empty bool) {

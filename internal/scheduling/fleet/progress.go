@@ -18,7 +18,6 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	f.hearShed(s, state)
 	f.hearFailedProlog(s, state)
 	f.hearRecruit(s, state)
-	f.hearRestored(s, state)
 	if state.Ran && !s.started {
 		f.noteRan(s, state)
 		r.unstarted--
@@ -147,10 +146,7 @@ func (f *Fleet) progress(r *Run) {
 		if len(r.lost)+len(r.kept) == 0 && status.Unheard == "" {
 			f.timers.Stop(&r.timer)
 		}
-		r.script, r.spentScript = nil, r.script
-		if !r.leased() {
-			f.dropScript(r)
-		}
+		f.dropScript(r)
 	}
 }
 

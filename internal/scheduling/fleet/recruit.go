@@ -149,7 +149,6 @@ func (f *Fleet) mend(r *Run) core.Time {
 	if !r.changed() {
 		return core.Never
 	}
-	f.refuseRestart(r)
 	f.dropDrainedRecruits(r)
 	next := f.dropSilentRecruits(r)
 	if due := r.mendBy(); f.env.Now() >= due {
@@ -346,11 +345,7 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 		order.Fence = order.Window.GetCloses() - int64(core.StartDeadline) + r.row.Fence
 	}
 	if recruit.Replaces != nil {
-		order.Replaces, order.Lost = f.lostName(*recruit.Replaces), slices.Clone(r.row.Lost)
-		for _, lost := range r.lost {
-			order.Lost = append(order.Lost, lost.row.Id)
-		}
-		order.Number = int32(1 + slices.Index(r.numbering(), s.row.Nodes[0]))
+		order.Replaces = f.lostName(*recruit.Replaces)
 	}
 }
 

@@ -95,10 +95,8 @@ func (f *Fleet) loadScript(row *rows.FleetScript) error {
 	if r == nil {
 		return fmt.Errorf("a script of job %d is saved without its run", row.Job)
 	}
-	if r.Status.Ended == 0 {
+	if r.Status.Ended == 0 { // Formats 6 and 7 kept a piece's past its end.
 		r.script = row.Script
-	} else {
-		r.spentScript = row.Script
 	}
 	return nil
 }

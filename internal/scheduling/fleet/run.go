@@ -45,8 +45,6 @@ type Run struct {
 	lost     []*share // those that were given up on, and are not among shares
 	lead     *share   // the one with the first node, or nil once it has ended
 	lostLead *share   // the same, while it is among lost
-	// spentScript is a piece's script from its end until it is forgotten, for a parent that is restored.
-	spentScript *tuttiv1.Script
 	// presumed sums up the lost shares.
 	presumed  *rows.FleetLosses
 	inherited bool  // from an earlier leader
@@ -64,10 +62,6 @@ type Run struct {
 	// restUntil is the earliest that a change may prompt another review.
 	restUntil       core.Time
 	queued, thawing bool
-	// superseded is set if it is ending because a later start has been found, which is then no double of it.
-	superseded bool
-	// lateRoster is pending while its roster is put off.
-	lateRoster timers.Timer
 	// asking is set while orders to arm wait for their turns.
 	asking bool
 	// renamed is set while the run is in the fleet's list, and releasing while its kept shares are being retired.
@@ -240,7 +234,9 @@ func (f *Fleet) Forget(id RunID) {
 		return
 	}
 	r.row.Forgotten = true
-	f.dropScript(r)
+	if r.row.Scripted && r.leased() && r.inherited { // Formats 6 and 7 kept its script until now.
+		f.env.Delete(r.ID.key(scriptTable))
+	}
 	if r.Status.Unheard != "" || r.size() > 0 {
 		f.save(r)
 	}
@@ -248,8 +244,8 @@ func (f *Fleet) Forget(id RunID) {
 }
 
 func (f *Fleet) dropScript(r *Run) {
-	if r.spentScript != nil {
-		r.spentScript = nil
+	if r.script != nil {
+		r.script = nil
 		f.env.Delete(r.ID.key(scriptTable))
 	}
 }
@@ -291,7 +287,7 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 	r := &Run{
 		ID: id, Take: make([]int32, len(f.pool.free)), Status: &wire.RunStatus{Piece: id.Piece, Waiting: task.Waits}, script: task.Script,
 		presumed: &rows.FleetLosses{},
-		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
+		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}, Epoch: f.epoch.number},
 	}
 	if !f.env.Faultless() {
 		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fenceFor(task))
@@ -307,7 +303,6 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 	f.addRun(r)
 	f.KillStrays(id.Job)
 	delete(f.strayOn, id.Job)
-	delete(f.strayTasks, id.Job)
 	return r
 }
 

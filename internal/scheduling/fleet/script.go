@@ -67,7 +67,7 @@ func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
 // sendRoster tells the script of its nodes as they now are. It adds their endpoints once
 // all are running, after which none can be swapped.
 func (f *Fleet) sendRoster(r *Run) {
-	if r.script == nil || !r.Going || r.decided() || r.lead == nil || f.putOffRoster(r) {
+	if r.script == nil || !r.Going || r.decided() || r.lead == nil {
 		return
 	}
 	lead, groups := r.lead, r.row.Meeting.GetGroups()

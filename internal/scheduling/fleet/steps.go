@@ -182,7 +182,7 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 // isSound reports whether only its step keeps a node from being free.
 func (f *Fleet) isSound(n int32) bool {
 	node := &f.pool.nodes[n]
-	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present
+	return node.share == nil && !node.stray && !node.down && node.drained == "" && !f.pool.closed && f.agents[f.agentOf(n)-1].state == present
 }
 
 // stir follows any other change to a node.

@@ -184,6 +184,7 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 		return
 	}
 	f.pool = newPool(f.cluster, lotOf, count)
+	f.pool.closed = old.closed
 	for i := range f.pool.nodes {
 		f.pool.nodes[i].use = old.nodes[i].use
 		f.pool.update(int32(i))

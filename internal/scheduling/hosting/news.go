@@ -68,7 +68,7 @@ func (h *Host) inventory(c *child, m *wire.Inventory) *wire.ToParent {
 		l.takeStock(m)
 		l.forgetIfEnded()
 	}
-	return &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: rest, RestoredAlone: m.RestoredAlone, Fenced: m.Fenced}}}
+	return &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: rest, RestoredAlone: m.RestoredAlone, Marks: m.Marks, Fenced: m.Fenced}}}
 }
 
 // hear takes a message about the guest alone.

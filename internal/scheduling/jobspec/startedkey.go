@@ -3,6 +3,7 @@ package jobspec
 import (
 	"fmt"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -36,4 +37,9 @@ func RestoreKey(env core.SchedulerEnv, key *wire.StartedKey) {
 func KeyOfLostJob(id uint64) error {
 	return ExpiredAs(&tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_UNKNOWN},
 		fmt.Sprintf("the key belongs to job %d, which had been started, and was lost in a restore; nothing was submitted", id))
+}
+
+// KeysUnheard refuses a key for now, since somebody has yet to say whether it has been used.
+func KeysUnheard(who string) error {
+	return connect.Errorf(connect.CodeUnavailable, "%s has yet to say which keys were used after the backup that was restored", who)
 }

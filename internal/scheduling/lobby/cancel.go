@@ -42,7 +42,7 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 	id := request.Id
 	owner := l.ownerOf(id)
 	if owner == "" {
-		return l.vetCancelOfLost(by, request)
+		return nil, l.Absent(id)
 	}
 	if err := jobspec.MayCancel(owner, by.user, by.admin); err != nil {
 		return nil, err

@@ -78,8 +78,6 @@ func (l *Lobby) Absent(id uint64) error {
 func (l *Lobby) Summary(id uint64) *tuttiv1.Summary {
 	if array := l.Describe(id); array != nil {
 		return array.Summary
-	} else if stray := l.CancelledStray(id); stray != nil {
-		return stray
 	}
 	return &tuttiv1.Summary{Id: id, State: l.History.Expired(id).GetState(), Reason: "it has expired"}
 }

@@ -10,12 +10,11 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
 
-// A backup cannot say where its jobs ran after it was taken. So none of its scripts starts until the very machines
-// that it knew have all been heard, which then tell what they run, or until any other has reached its fence.
+// A backup cannot say where its jobs ran after it was taken. So none of a cluster's scripts starts, and none has ended for its
+// dependents, until that cluster knows that nothing from before the restore is left.
 
 // FenceKey names the RestoreFence row.
 const FenceKey = core.Key(fenceTable)
@@ -25,10 +24,9 @@ const FencedReason = "it may be running on a machine that has not been heard sin
 
 type restoreFence struct {
 	// row is nil if there is none.
-	row   *rows.RestoreFence
-	timer timers.Timer
-	// unheard has the clusters that the parent waits for.
-	unheard []int
+	row *rows.RestoreFence
+	// passes is counted from the start of each term, so that it needs no clock but this leader's.
+	passes core.Time
 	// reprieved has the jobs and arrays whose dependencies are to be looked at again once it is lifted.
 	reprieved []uint64
 }
@@ -40,23 +38,26 @@ func (f *restoreFence) load(value []byte) error {
 
 func (f *restoreFence) covers(id uint64) bool { return f.row != nil && id/core.MaxGroups <= f.row.Last }
 
-// startFence counts from the start of each term, so that it needs no clock but this leader's.
 func (l *Lobby) startFence() {
-	f := &l.fence
-	if f.row == nil {
+	row := l.fence.row
+	switch {
+	case row == nil:
 		return
+	case l.group == core.ParentGroup: // Formats 6 and 7 gave it one. It now goes by its clusters'.
+		l.fence.row = nil
+		l.env.Delete(FenceKey)
+	case row.Since == 0:
+		row.Since = int64(l.env.Now())
+		l.env.Put(FenceKey, row)
 	}
-	l.timers.Set(&f.timer, l.env.Now().Add(time.Duration(f.row.Span)), l.LiftFence)
-	if l.group != core.ParentGroup {
-		return
-	}
-	for _, cluster := range l.site.Clusters {
-		f.unheard = append(f.unheard, cluster.Group)
-	}
+	l.fence.passes = l.env.Now().Add(time.Duration(row.Span))
 }
 
-// RestartFence has a cluster's fence, if it stands, count its span from now.
-func (l *Lobby) RestartFence() { l.startFence() }
+// Fence returns the one that stands, or nil.
+func (l *Lobby) Fence() *rows.RestoreFence { return l.fence.row }
+
+// FenceHasPassed reports whether a script that this leader has not heard of is surely frozen.
+func (l *Lobby) FenceHasPassed() bool { return l.env.Now() >= l.fence.passes }
 
 // HasFence reports whether a restore's fence stands.
 func (l *Lobby) HasFence() bool { return l.fence.row != nil }
@@ -74,17 +75,11 @@ func (l *Lobby) NoteDead(agents []int32) {
 	}
 }
 
-// DeadSinceRestore returns those agents in order, while a fence stands.
-func (l *Lobby) DeadSinceRestore() []int32 { return l.fence.row.GetDead() }
-
 // LiftFence lets the backup's scripts start, and their dependents.
 func (l *Lobby) LiftFence() {
-	l.timers.Stop(&l.fence.timer)
-	l.fence.row, l.fence.unheard = nil, nil
+	l.fence.row = nil
 	l.env.Delete(FenceKey)
-	if l.group != core.ParentGroup {
-		l.host.Tell(core.ParentGroup, &wire.JobNews{Fenced: new(false)})
-	}
+	l.host.Tell(core.ParentGroup, &wire.JobNews{Fenced: new(false)})
 	for _, id := range l.fence.reprieved {
 		if a := l.arrays[id]; a != nil {
 			l.awaitAll(id, a.row.After)
@@ -97,31 +92,14 @@ func (l *Lobby) LiftFence() {
 	l.Recheck()
 }
 
-// reprieve puts off the cancel of a job or array whose dependency has failed, and reports that, if it may be
-// running all the same. It could have been given others after the backup, and only its machines would know.
+// reprieve puts off the cancel of a job or array whose dependency has failed, and reports that, if it may have
+// started all the same. It could have been given others after the backup, and only its machines would know.
 func (l *Lobby) reprieve(id uint64) bool {
-	mayRun := l.fence.covers(id) && l.mayHaveLostJobs()
+	mayRun := l.fence.covers(id) && l.host.RestoredAlone()
 	if mayRun {
 		l.fence.reprieved = append(l.fence.reprieved, id)
 	}
 	return mayRun
-}
-
-func (l *Lobby) askOfFence(neighbour int) {
-	if slices.Contains(l.fence.unheard, neighbour) {
-		l.host.Tell(neighbour, &wire.JobNews{Fenced: new(true)})
-	}
-}
-
-func (l *Lobby) hearOfFence(neighbour int, fenced bool) {
-	switch f := &l.fence; {
-	case fenced && f.row == nil:
-		l.host.Tell(neighbour, &wire.JobNews{Fenced: new(false)})
-	case !fenced && slices.Contains(f.unheard, neighbour):
-		if f.unheard = slices.DeleteFunc(f.unheard, func(group int) bool { return group == neighbour }); len(f.unheard) == 0 {
-			l.LiftFence()
-		}
-	}
 }
 
 // BehindFence says why a restore's fence keeps a job from starting, or returns nothing.
@@ -136,13 +114,13 @@ func (l *Lobby) BehindFence(id uint64) string {
 }
 
 // fencesEnd reports whether a job or array that is no longer live must go on keeping its dependents waiting.
-// It need not if it ended with a run that was seen.
+// It need not if its run had ended by the backup.
 func (l *Lobby) fencesEnd(id uint64) bool {
 	if !l.fence.covers(id) {
 		return false
 	}
 	job := l.host.Archived(id)
-	if job.GetStart() != 0 {
+	if job.GetStart() != 0 && int64(core.TimeOf(job.Recorded)) < l.fence.row.Since {
 		return false
 	}
 	if a := l.find(cmp.Or(job.GetArrayId(), id)); a != nil {
@@ -156,12 +134,6 @@ func (l *Lobby) tellEnd(id uint64, state tuttiv1.State) {
 	if !l.fencesEnd(id) {
 		l.ended(id, state)
 	}
-}
-
-// Throttled reports whether a ticket, which may be nil, is that of a task whose array has a throttle.
-func (l *Lobby) Throttled(t *rows.Ticket) bool {
-	a := l.arrays[t.GetArray()]
-	return a != nil && a.row.Throttle > 0
 }
 
 // Scripted reports whether a job has a script, or its array has.

@@ -24,7 +24,7 @@ func (l *Lobby) startInquest() {
 		job, _ := l.host.Live(id)
 		return job.Ticket.GetRestored() == heldAfterRestore
 	}
-	if l.mayHaveLostJobs() && slices.ContainsFunc(l.host.LiveIDs(), held) {
+	if l.host.RestoredAlone() && slices.ContainsFunc(l.host.LiveIDs(), held) {
 		l.inquest.silent = l.otherLobbies()
 	}
 }

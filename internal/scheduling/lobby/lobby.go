@@ -97,6 +97,12 @@ type Host interface {
 	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
 	Tell(group int, news *wire.JobNews)
+	// BeginEpoch stops all that has been started, since the scheduler's data has gone back.
+	BeginEpoch()
+	// RestoredAlone reports whether the latest epoch began in this scheduler only.
+	RestoredAlone() bool
+	// Seeks reports whether word may yet come of a job that the backup lacks.
+	Seeks(id uint64) bool
 	// Serve takes a call again.
 	Serve(call *core.Call)
 }

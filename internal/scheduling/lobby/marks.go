@@ -95,10 +95,18 @@ func (l *Lobby) HearProgress(kept *wire.Progress) {
 	}
 }
 
-// compareMarks opens a session.
+// Marks returns those with which a session opens, or nil.
+func (l *Lobby) Marks(neighbour int) *wire.JobNews {
+	last, heard := l.host.LastID(), l.markOf(neighbour)
+	if last < core.MaxGroups && heard.Last == 0 || l.env.Faultless() {
+		return nil
+	}
+	return &wire.JobNews{Last: last, Progress: l.progress(), Heard: heard.Last, HeardProgress: heard.Progress}
+}
+
 func (l *Lobby) compareMarks(neighbour int) {
-	if last, heard := l.host.LastID(), l.markOf(neighbour); (last >= core.MaxGroups || heard.Last != 0) && !l.env.Faultless() {
-		l.host.Tell(neighbour, &wire.JobNews{Last: last, Progress: l.progress(), Heard: heard.Last, HeardProgress: heard.Progress})
+	if marks := l.Marks(neighbour); marks != nil {
+		l.host.Tell(neighbour, marks)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -30,26 +28,6 @@ type bygone struct {
 func (b bygone) proves(d *tuttiv1.Dependency) bool {
 	return b.kind == tuttiv1.Dependency_KIND_AFTER_OK || b.kind == tuttiv1.Dependency_KIND_AFTER_CORR ||
 		b.kind == tuttiv1.Dependency_KIND_SINGLETON && d.Kind == b.kind
-}
-
-// openArray follows the finding of a task that it detains.
-func (l *Lobby) openArray(a *array) {
-	l.noteMet(a.row.After)
-	// Other schedulers still know how their own jobs stand. The array may have ceased to wait for those, though.
-	rest := slices.DeleteFunc(slices.Clone(a.row.After), func(d *tuttiv1.Dependency) bool { return core.GroupOf(d.Job) == l.group })
-	if len(rest) > 0 && !a.row.Overtaken {
-		a.row.Overtaken = true
-		l.save(a)
-	}
-	if len(rest) == len(a.row.After) {
-		return
-	}
-	// The chore must wait for a later batch, since that task is still being adopted.
-	a.row.After, a.row.Chores = rest, append(a.row.Chores, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
-	l.save(a)
-	if len(a.row.Chores) == 1 {
-		l.lineUp(a)
-	}
 }
 
 func (l *Lobby) noteMet(after []*tuttiv1.Dependency) {

@@ -26,11 +26,16 @@ type Restoration struct {
 	Ended map[uint64]bool
 	// Alone says that the other schedulers are left as they are.
 	Alone bool
+	// MachinesAreOff is an admin's word that nothing from before the restore is running.
+	MachinesAreOff bool
 }
 
-// Ticket returns what an unfinished job's ticket, which may be nil, becomes. Begun is the attempt that was under way, or 0.
-func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32, noRequeue bool) *rows.Ticket {
+// Ticket returns what an unfinished job's ticket, which may be nil, becomes. The attempt is its next, unless it has begun.
+func (r Restoration) Ticket(id uint64, was *rows.Ticket, attempt uint32, begun, noRequeue bool) *rows.Ticket {
 	t := revised(was)
+	if t.Unseen = attempt; begun {
+		t.Unseen, t.Doubted = attempt+1, max(t.Doubted, attempt)
+	}
 	if t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 		t.Restored = t.Hold // No late word lifts it now.
 		return t
@@ -39,11 +44,11 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32, noRequeue
 	if r.Ended[id] || r.Ended[t.Array] {
 		SetApart(t, "it ended while the backup that was restored was being taken")
 	}
-	t.Tries, t.Doubted = 0, max(t.Doubted, begun)
+	t.Tries = 0
 	if noRequeue && t.Doubted != 0 {
 		SetApart(t, "it had been started before the restore")
 	}
-	if begun == 0 {
+	if !begun {
 		t.Hold = cmp.Or(t.Hold, t.Restored)
 		if t.Array != 0 {
 			t.Outside = cmp.Or(t.Outside, tuttiv1.Cause_CAUSE_THROTTLE)

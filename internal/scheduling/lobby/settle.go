@@ -32,7 +32,7 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 	if l.watches[id] == nil {
 		return
 	}
-	end := &wire.JobNews_End{Job: id, State: state, Cancelled: state == tuttiv1.State_STATE_CANCELLED, Lost: state == 0 && l.mayHaveLostJobs()}
+	end := &wire.JobNews_End{Job: id, State: state, Cancelled: state == tuttiv1.State_STATE_CANCELLED, Lost: state == 0 && l.host.RestoredAlone()}
 	if !end.Cancelled && state != tuttiv1.State_STATE_COMPLETED {
 		a := l.find(id)
 		end.Cancelled = a != nil && a.row.Over.Counts[tuttiv1.State_STATE_CANCELLED] > 0

@@ -8,6 +8,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A watch lists who awaits one job's end. Any of them may have lost interest.
@@ -33,10 +34,12 @@ func (l *Lobby) toward(group int) int {
 // outcome returns the state of a job or array, if it is this scheduler's and has
 // ended for good. An id that was never given out has ended in no state.
 func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
-	if _, live := l.host.Live(id); live || l.arrays[id] != nil || core.GroupOf(id) != l.group || l.isUnborn(id) || l.sought(id) || l.fencesEnd(id) {
+	if _, live := l.host.Live(id); live || l.arrays[id] != nil || core.GroupOf(id) != l.group || l.isUnborn(id) || l.host.Seeks(id) || l.fencesEnd(id) {
 		return 0, false
 	}
-	if job := l.host.Archived(id); job != nil {
+	if job := l.host.Archived(id); job != nil && jobspec.IsLost(job) {
+		return 0, true
+	} else if job != nil {
 		return job.State, true
 	}
 	if a := l.find(id); a != nil {
@@ -91,9 +94,10 @@ func (l *Lobby) Connected(neighbour int) {
 	if len(awaits) > 0 {
 		l.host.Tell(neighbour, &wire.JobNews{Awaits: awaits})
 	}
-	l.askOfFence(neighbour)
 	l.askOfMet()
-	l.compareMarks(neighbour)
+	if l.group == core.ParentGroup { // A child's go with its inventory.
+		l.compareMarks(neighbour)
+	}
 }
 
 // Receive takes a neighbour's news.
@@ -109,9 +113,6 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 	}
 	if news.Midway != nil {
 		l.heedParent(*news.Midway)
-	}
-	if news.Fenced != nil {
-		l.hearOfFence(neighbour, *news.Fenced)
 	}
 	if news.Probe != nil {
 		l.probed(news.Probe)

@@ -11,7 +11,7 @@ import (
 	"tutti/internal/scheduling/fleet"
 )
 
-// Data that has gone back is a backup that nobody meant to restore. A scheduler that learns of it holds and fences its jobs likewise.
+// Data that has gone back is a backup that nobody meant to restore. A scheduler that learns of it begins a new epoch likewise.
 
 // marksPatience is how long a cluster's new leader keeps its scripts back for the parent's word on that.
 const marksPatience = 1500 * time.Millisecond
@@ -31,12 +31,11 @@ type setback struct {
 // WentBack holds every job that there is now, since some of the scheduler's writes may have been lost.
 func (l *Lobby) WentBack() {
 	last := l.host.LastID()
-	l.fence.row, l.fence.unheard = &rows.RestoreFence{Last: last / core.MaxGroups, Span: int64(fleet.LongestUnheard(l.site.Policy.NodeTimeout))}, nil
-	l.env.Put(FenceKey, l.fence.row)
-	l.startFence()
-	for _, group := range l.fence.unheard {
-		l.askOfFence(group)
+	if l.group != core.ParentGroup {
+		l.fence.row = &rows.RestoreFence{Last: last / core.MaxGroups, Span: int64(fleet.LongestUnheard(l.site.Policy.NodeTimeout))}
+		l.startFence()
 	}
+	l.host.BeginEpoch()
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		if a := l.arrays[id]; len(a.row.Chores) > 0 {
 			holdChores(a.row)
@@ -96,7 +95,7 @@ func (l *Lobby) holdSome() {
 	s := &l.setback
 	n := max(0, len(s.left)-jobsPerBatch)
 	for _, id := range slices.Backward(s.left[n:]) {
-		l.holdAsRestored(id)
+		l.HoldAsRestored(id, "its scheduler has lost data", false)
 	}
 	if s.left = s.left[:n]; n > 0 {
 		l.saveUnheld(s.left[n-1])
@@ -108,18 +107,16 @@ func (l *Lobby) holdSome() {
 	l.host.Resume()
 }
 
-// holdAsRestored lets a job keep any start that it has, and holds it from then on.
-func (l *Lobby) holdAsRestored(id uint64) {
+// HoldAsRestored gives an unfinished job the ticket that a restore would, for some cause. It may be set apart for that.
+func (l *Lobby) HoldAsRestored(id uint64, cause string, apart bool) {
 	job, ok := l.changeable(id)
-	if !ok || job.Ticket.GetRestored() != 0 {
+	if !ok || job.Ticket.GetRestored() != 0 && !job.Begun || job.Begun && Outdated(job.Ticket, job.Attempt) {
 		return
 	}
-	var begun uint32
-	if job.Placed {
-		begun = job.Attempt
+	t := Restoration{}.Ticket(id, job.Ticket, job.Attempt, job.Begun, job.NoRequeue)
+	if t.Outside = job.Ticket.GetOutside(); apart { // Its seat is counted as it is given up.
+		SetApart(t, cause)
 	}
-	t := Restoration{}.Ticket(id, job.Ticket, begun, job.NoRequeue)
-	t.Outside = job.Ticket.GetOutside() // Its seat is counted as it is given up.
-	l.host.Note(id, "held as after a restore, since its scheduler has lost data")
+	l.host.Note(id, "held as after a restore, since "+cause)
 	l.saveTries(id, t)
 }

@@ -131,21 +131,6 @@ func endedUnseen(job lobby.Job) bool {
 	return job.Started == 0 || job.State == tuttiv1.State_STATE_CANCELLED
 }
 
-// noteFound has a workflow that ended so during the search stay dying for the last attempt that is found to remain.
-func (r *runner) noteFound(f *find) {
-	d, attempt := r.dying[f.report.Job], f.report.Attempt
-	if d == nil || !endedUnseen(dyingForLobby(d)) || !f.remains() || !slices.Contains(d.Forgetful, f.link.number()) {
-		return
-	}
-	if len(d.Groups) == 0 || attempt > d.Attempt {
-		d.Attempt, d.Groups = attempt, nil
-	}
-	if attempt == d.Attempt && !slices.Contains(d.Groups, f.link.number()) {
-		d.Groups = append(d.Groups, f.link.number())
-		r.env.Put(core.NumberKey(dyingTable, d.Job), d)
-	}
-}
-
 // reconcileDying takes an attempt that a child no longer knows to be gone from it. If a restore may have lost its end, the child is asked for that.
 func (r *runner) reconcileDying(l *link, inventory *wire.Inventory) {
 	known := map[uint64]bool{}

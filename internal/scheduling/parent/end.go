@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // giveUp abandons an attempt that never had go. Nothing of it can start, so the
@@ -75,7 +76,7 @@ func (r *runner) restart(w *workflow, why string) {
 	lingeringAttempt, lingering := r.lingering(w)
 	w.row = &rows.ParentProgress{
 		Lingering: lingering, LingeringAttempt: lingeringAttempt,
-		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
+		Job: w.id, Attempt: lobby.NextAttempt(w.row.Ticket, w.row.Attempt), FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 	}

@@ -56,29 +56,7 @@ func (g *registry) lingersUntil(w *workflow) (until core.Time) {
 
 // lingers reads no clock while rows are loaded, which is before Start has dated the links. The site's time is not settled until then.
 func (g *registry) lingers(w *workflow) bool {
-	return len(w.row.Lingering) > 0 && g.link(int(w.row.Lingering[0])).closedAt != 0 && g.env.Now() < g.lingersUntil(w) || g.mayStageInUnseen(w)
-}
-
-// forgottenStageInLife outlasts the fence of any stage-in that a cluster had forgotten when it was heard.
-const forgottenStageInLife = 40 * time.Second
-
-// unseenStageInEnds returns when any of w's that a restored cluster has forgotten has surely stopped, or zero.
-// That cluster's fence stands until it knows of none.
-func (g *registry) unseenStageInEnds(w *workflow) (until core.Time) {
-	if len(g.counter.Fences) == 0 || w.row.Attempt <= 1 || w.decided() {
-		return 0
-	}
-	for _, pt := range w.ways() {
-		if l := pt.link; l.closedAt != 0 && slices.ContainsFunc(pt.wire.Pieces, stagesIn) && g.fencedOn(w.id, []int32{l.number()}) {
-			until = max(until, max(l.closedAt, l.settled).Add(forgottenStageInLife))
-		}
-	}
-	return until
-}
-
-func (g *registry) mayStageInUnseen(w *workflow) bool {
-	until := g.unseenStageInEnds(w)
-	return until != 0 && g.env.Now() < until
+	return len(w.row.Lingering) > 0 && g.link(int(w.row.Lingering[0])).closedAt != 0 && g.env.Now() < g.lingersUntil(w)
 }
 
 // ceased notes that an attempt no longer lingers on a cluster.
@@ -104,24 +82,6 @@ func (r *runner) noteLingering(w *workflow) {
 	if len(w.row.Lingering) > 0 {
 		r.behindLast[w.id] = true
 	}
-}
-
-// noteVoided has w wait for an attempt that a restored parent has found and lets go of, if that lingers or may be staging in.
-// No later attempt began until an earlier one had ceased to.
-func (r *runner) noteVoided(w *workflow, l *link, report *wire.Report) {
-	stages := func(pt *part) bool { return pt.link == l && slices.ContainsFunc(pt.wire.Pieces, stagesIn) }
-	mayLinger := report.Lingers || report.Phase != wire.Phase_PHASE_ENDED && slices.ContainsFunc(w.ways(), stages)
-	if !mayLinger || report.Attempt < w.row.LingeringAttempt {
-		return
-	}
-	if report.Attempt > w.row.LingeringAttempt {
-		w.row.Lingering, w.row.LingeringAttempt = nil, report.Attempt
-	}
-	if !slices.Contains(w.row.Lingering, l.number()) {
-		w.row.Lingering = append(w.row.Lingering, l.number())
-	}
-	r.noteLingering(w)
-	r.save(w)
 }
 
 // reconcileLingering takes an attempt that a child no longer knows to have ceased.

@@ -76,7 +76,6 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 		}
 		tasks = append(tasks, task)
 	}
-	tasks[0].PiecesAbroad, tasks[0].KeepWaiting = piecesAbroad(spec), spec.KeepWaiting
 	return tasks
 }
 
@@ -128,7 +127,9 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	joins := !w.eligible() && lobby.Open(ticket)
 	w.row.Ticket = ticket
 	if w.begun() {
-		p.save(w)
+		if p.save(w); w.outdated() {
+			p.wake(w)
+		}
 		return
 	}
 	if leaves {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -60,7 +58,7 @@ func (g *registry) mayUseKey(spec *tuttiv1.JobSpec) error {
 		isThere := func(piece *tuttiv1.Piece) bool { return piece.Cluster == l.cluster.Name }
 		mayBeThere := func(piece *tuttiv1.Piece) bool { return isThere(piece) || slices.ContainsFunc(piece.Or, isThere) }
 		if g.mayHaveLostKeys(l) && slices.ContainsFunc(spec.Pieces, mayBeThere) {
-			return connect.Errorf(connect.CodeUnavailable, "%s has yet to say which keys were used after the backup that was restored", l.cluster.Name)
+			return jobspec.KeysUnheard(l.cluster.Name)
 		}
 	}
 	return nil

@@ -184,7 +184,7 @@ func (p *Parent) loadProgress(value []byte) error {
 func (p *Parent) Start() {
 	p.agreeing.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
 	p.running.registerDying()
-	p.pollSearch()
+	p.searchSoon()
 	p.redate()
 	p.watchGuess()
 	for _, l := range p.links {

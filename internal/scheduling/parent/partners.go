@@ -95,9 +95,6 @@ func (p *Parent) mayLast(id uint64, limit float64) (err error) {
 	if w == nil {
 		return nil
 	}
-	if l := w.soughtOn(); l != nil {
-		return connect.Errorf(connect.CodeUnavailable, "the limit of job %d was not changed: %s", id, l.unsearched())
-	}
 	if w.isTenant() {
 		_, err = p.tenancyOf(jobspec.WithLimit(w.asked, limit))
 	} else if w.asked.Deadline != 0 {

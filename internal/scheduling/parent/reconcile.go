@@ -12,6 +12,9 @@ import (
 
 // reconcile opens a link, and brings the child into line with what is decided.
 func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
+	if inventory.Marks != nil {
+		p.lobby.Receive(l.cluster.Group, inventory.Marks)
+	}
 	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
 	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
 	l.session, l.strayedAt, l.restoredAlone = l.session+1, 0, inventory.RestoredAlone
@@ -19,12 +22,12 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	if slices.Contains(p.sweeping.brackets, l) {
 		p.tellMidway(true, l)
 	}
-	inventory = p.searchThrough(l, inventory)
+	reports := p.searchThrough(l, inventory)
 	if p.reservedOn(l) != nil {
 		p.sendReserve(l)
 	}
 	current := map[uint64]*wire.Report{}
-	for _, report := range inventory.Reports {
+	for _, report := range reports {
 		p.running.chargeStageIns(l, report)
 		switch w, _ := p.find(l, report.Job); {
 		case w != nil && w.row.Attempt == report.Attempt:
@@ -87,6 +90,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	lost := report == nil && w.decided()
 	if lost {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED, Pieces: p.forgottenRuns(w, pt)}
+		p.holdIfForgotten(w, pt.link, report.Pieces)
 	}
 	w.hopedFor = 0 // The last hope may have been lost with the link.
 	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}

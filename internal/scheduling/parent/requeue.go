@@ -59,10 +59,23 @@ func (p host) Recall(id uint64) { p.wake(p.live[id]) }
 
 func (w *workflow) recalled() bool { return lobby.Recalled(w.row.Ticket, w.row.Attempt) }
 
+func (w *workflow) outdated() bool { return lobby.Outdated(w.row.Ticket, w.row.Attempt) }
+
+// hasWorkLeft reports whether a piece is known to be neither over nor waiting only for the others to end it.
+func (r *runner) hasWorkLeft(w *workflow, runs []*wire.RunStatus) bool {
+	return !r.scriptCompleted(w, runs) && slices.ContainsFunc(runs, func(run *wire.RunStatus) bool {
+		return run != nil && run.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED && !w.spec.Pieces[run.Piece].Service
+	})
+}
+
 // stopToRequeue begins to end an attempt in which no piece is at fault.
 func (r *runner) stopToRequeue(w *workflow) {
 	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
 	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: -1, State: tuttiv1.State_STATE_PENDING}
-	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping, to be requeued: "+lobby.WhyRecalled(w.row.Ticket))
+	why := "it began before a restore"
+	if w.recalled() {
+		why = lobby.WhyRecalled(w.row.Ticket)
+	}
+	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping, to be requeued: "+why)
 	r.stepStopping(w)
 }

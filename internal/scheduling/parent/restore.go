@@ -44,11 +44,8 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		if err := proto.Unmarshal(value, counter); err != nil {
 			return nil, false, err
 		}
-		counter.Restored, counter.Last, counter.RestoredAlone = counter.Last, counter.Last+r.Skip, r.Alone
-		counter.BackedUp, counter.KeysHeard = int64(r.Taken), nil
-		if r.Alone && counter.KeysAfter == nil {
-			counter.KeysAfter = new(core.JobID(core.ParentGroup, counter.Restored))
-		}
+		restoreCounter(counter, r.Alone)
+		counter.Last, counter.BackedUp = counter.Last+r.Skip, int64(r.Taken)
 		value, err = proto.Marshal(counter)
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}
@@ -76,28 +73,23 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 	case key.Table() == hosting.Table:
 		value, err = hosting.Restore(value, p.Taken)
 	case key.Table() == searchTable:
-		return restoreSurvivor(key, value)
+		return nil, false, nil
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
 	}
 	return value, true, err
 }
 
-// restoreSurvivor keeps nothing of an earlier search but the marks of the workflows that it pieced together.
-func restoreSurvivor(key core.Key, value []byte) (_ []byte, keep bool, err error) {
-	row := &rows.ParentSurvivor{}
-	if key != SearchKey {
-		err = proto.Unmarshal(value, row)
+// restoreCounter begins an epoch, before any number is skipped.
+func restoreCounter(counter *rows.ParentCounter, alone bool) {
+	counter.Restored, counter.RestoredAlone, counter.KeysHeard = counter.Last, alone, nil
+	if alone && counter.KeysAfter == nil {
+		counter.KeysAfter = new(core.JobID(core.ParentGroup, counter.Restored))
 	}
-	if !row.PiecedTogether {
-		return nil, false, err
-	}
-	value, err = proto.Marshal(&rows.ParentSurvivor{PiecedTogether: true})
-	return value, true, err
 }
 
 // Search follows the last row. It returns the one under SearchKey, given the number from which the parent goes on and the site's
-// own clusters that are left as they are.
+// own clusters that may have attempts of earlier epochs.
 func (p *Restorer) Search(next uint64, own []int32, abroad bool) *rows.ParentSearch {
 	if abroad {
 		own = append(own, p.abroad...)
@@ -109,13 +101,13 @@ func (p *Restorer) Search(next uint64, own []int32, abroad bool) *rows.ParentSea
 func (p *Restorer) restoreProgress(row *rows.ParentProgress, r lobby.Restoration) {
 	once := p.specs[row.Job].GetNoRequeue()
 	if row.Stage >= rows.ParentProgress_STAGE_GO {
-		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt, once)
+		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt, true, once)
 		if p.ChargedUntil != 0 && row.State == tuttiv1.State_STATE_RUNNING {
 			p.charge(row, p.specs[row.Job].GetPieces())
 		}
 		return
 	}
-	row.Ticket, row.Attempt = r.Ticket(row.Job, row.Ticket, 0, once), row.Attempt+1
+	row.Ticket, row.Attempt = r.Ticket(row.Job, row.Ticket, row.Attempt, false, once), row.Attempt+1
 	row.Accepted = row.Accepted || p.specs[row.Job].GetBook() && row.Acknowledged != 0
 	row.Stage, row.State = rows.ParentProgress_STAGE_OPEN, tuttiv1.State_STATE_WAITING
 	row.Revision, row.Acknowledged, row.Start, row.ShownStart, row.Fallback = 0, 0, 0, 0, nil

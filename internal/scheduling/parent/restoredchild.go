@@ -5,7 +5,6 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -16,11 +15,19 @@ import (
 func (p *Parent) hearOfRestores(l *link, news *wire.JobNews) {
 	switch {
 	case news.Remnant != nil:
-		p.takeRemnant(l, news.Remnant)
+		if a := p.search.find(l, news.Remnant.Job, news.Remnant.Attempt); a != nil {
+			a.remnant = news.Remnant
+			p.searchSoon()
+		}
+	case news.OldPieces != nil:
+		for _, piece := range news.OldPieces {
+			p.lobby.HearOldStart(piece.Job, piece.Attempt, piece.Report, true)
+		}
+		host{p}.Tell(l.cluster.Group, news)
 	case news.Keys != nil:
 		p.takeKeys(l, news.Keys)
 	case news.Fenced != nil:
-		p.setFence(l, false)
+		p.setFence(l, *news.Fenced)
 	}
 }
 
@@ -39,16 +46,16 @@ func (p *Parent) setFence(l *link, stands bool) {
 	p.env.Put(CounterKey, &p.counter)
 }
 
-// behindAClustersFence reports whether w's script, or that of a task whose seat it has, may still be running where a restored cluster cannot see it.
+// behindAClustersFence reports whether something of w, or of a task whose seat it has, may still be running where a restored cluster cannot see it.
 func (g *registry) behindAClustersFence(w *workflow) bool {
-	return len(g.counter.Fences) > 0 && (w.ranBefore() || g.lobby.Throttled(w.row.Ticket)) && g.fencedOn(w.id, w.groups()) && g.lobby.Scripted(w.forLobby())
+	return len(g.counter.Fences) > 0 && !w.begun() && g.fencedOn(w.id, w.groups())
 }
 
-func (w *workflow) whyFenced() string {
-	if w.ranBefore() {
-		return lobby.FencedReason
+// holdIfForgotten stops and holds a workflow of which a restored cluster has forgotten a piece. Tutti's own say so if that had come to its end.
+func (p *Parent) holdIfForgotten(w *workflow, l *link, runs []*wire.RunStatus) {
+	if slices.ContainsFunc(runs, (*wire.RunStatus).GetUntold) {
+		p.lobby.HoldAsRestored(w.id, l.cluster.Name+" no longer knows of it, and may have been restored from a backup", l.remote() || l.cluster.Slurm != nil)
 	}
-	return "others of its array may be running on a machine that has not been heard since the restore, so it waits for that or for its fence"
 }
 
 // fencedOn reports whether the fence of one of some clusters covers a job.
@@ -61,17 +68,15 @@ func (r *runner) forgetfulOf(w *workflow, remains []int32) []int32 {
 	if endedUnseen(w.forLobby()) && r.mayBeFoundOn(w.id, w.groups()) {
 		return w.groups()
 	}
-	unseen := w.ranBefore() || r.mayStageInUnseen(w)
+	unseen := w.row.Attempt > 1
 	if w.begun() {
 		unseen = slices.ContainsFunc(w.runs(), func(run *wire.RunStatus) bool { return run == nil || run.Untold })
 	}
-	if !unseen && remains == nil || !r.lobby.Scripted(w.forLobby()) {
+	if !unseen && remains == nil {
 		return nil
 	}
 	return w.groups()
 }
-
-func (w *workflow) ranBefore() bool { return jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 }
 
 // groups returns those of all the clusters that w may use.
 func (w *workflow) groups() (groups []int32) {
@@ -86,5 +91,5 @@ func (p host) HadScript(id uint64) bool {
 	return job != nil && lobby.HasScript(job.Spec)
 }
 
-// RestoredAlone implements lobby.Seeker.
+// RestoredAlone implements lobby.Host.
 func (p host) RestoredAlone() bool { return p.counter.RestoredAlone }

@@ -27,7 +27,7 @@ func (r *runner) stepRunning(w *workflow) {
 	r.tellOfPartners(w)
 	r.lobby.Heed(w.id, jobspec.WishOf(runs...))
 	switch v, bad := r.judge(w); {
-	case w.recalled():
+	case w.recalled() || w.outdated() && !w.every((*part).ended) && (bad && v.lost() || r.hasWorkLeft(w, runs)):
 		r.stopToRequeue(w)
 	case bad && (r.mayBeCleared(w, v) || r.workMayBeEnding(w, v)):
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):

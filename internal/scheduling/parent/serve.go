@@ -77,9 +77,6 @@ func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 }
 
 func (p *Parent) mayUpdate(request *tuttiv1.UpdateRequest) error {
-	if err := p.checkWhole(request); err != nil {
-		return err
-	}
 	if w := p.live[request.Id]; w != nil && w.spec.Book {
 		return w.mayChangeBooking(request)
 	}

@@ -15,7 +15,7 @@ import (
 
 // signal is never parked, for the same reason as update.
 func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
-	if err := cmp.Or(p.refuseGuest(request.Id), p.checkPiece(request.Id, request.Piece), p.checkSearched(request.Id)); err != nil {
+	if err := cmp.Or(p.refuseGuest(request.Id), p.checkPiece(request.Id, request.Piece)); err != nil {
 		return err
 	}
 	if request.Signal.GetRestart() {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -107,8 +106,6 @@ func (p *Parent) step(w *workflow) {
 		p.agreeing.retryIfMissed(w)
 		if why := p.agreeing.lapsed(w); why != "" {
 			p.running.failBooking(w, why)
-		} else if p.cannotStart(w) {
-			p.running.finish(w, tuttiv1.State_STATE_FAILED, w.row.Reason+"; it cannot run again, since "+submissionLost, 0)
 		} else if p.lodge(w) {
 			p.agreeing.stepOpen(w)
 		}

@@ -65,7 +65,7 @@ func (p *Parent) closeBrackets() {
 // stays reports whether a sweep keeps w from a new start. Holds that are out rest on quotes from before
 // the sweep, and a booking or a fall-back asks only for a start that it has had.
 func (n *negotiator) stays(w *workflow) bool {
-	lingers := n.lingers(w) && !n.reached(w, max(n.lingersUntil(w), n.unseenStageInEnds(w))) || n.epilogsMayRun(w.id)
+	lingers := n.lingers(w) && !n.reached(w, n.lingersUntil(w)) || n.epilogsMayRun(w.id)
 	return (n.lobby.Stays(w.id) || n.behindAClustersFence(w) || lingers) && w.phase != holding && !w.booked() && !n.mayFallBack(w)
 }
 

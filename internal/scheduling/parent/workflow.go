@@ -200,10 +200,8 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(g.fenceOf(w.id))
 	case w.eligible() && (g.lingers(w) || g.epilogsMayRun(w.id) && !w.decided()):
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Lingering
-	case w.eligible() && g.lobby.BehindFence(w.id) != "":
-		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, g.lobby.BehindFence(w.id)
 	case w.eligible() && g.behindAClustersFence(w):
-		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, w.whyFenced()
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, lobby.FencedReason
 	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
 		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
 	case s.State == tuttiv1.State_STATE_PROMISED:

@@ -33,9 +33,6 @@ func (l *Link) jobNews(news *wire.JobNews) {
 	}
 	remnant := &wire.Remnant{Job: news.Remnant.Job, Attempt: news.Remnant.Attempt}
 	l.book.Describe(remnant)
-	if !news.Remnant.WithTasks {
-		remnant.Tasks = nil
-	}
 	l.tell(&wire.JobNews{Remnant: remnant})
 }
 

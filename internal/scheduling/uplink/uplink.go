@@ -16,6 +16,8 @@ type Link struct {
 	// These take the messages of the same names. Only Tutti's own clusters have them.
 	Reserve      func(*wire.Reserve)
 	AllowEpilogs func(*wire.EpilogDebt)
+	// Marks returns an inventory's, on the same clusters.
+	Marks func() *wire.JobNews
 
 	env    core.SchedulerEnv
 	timers *timers.Queue
@@ -49,6 +51,9 @@ func (l *Link) Connected() {
 func (l *Link) sendInventory(answers uint64) {
 	inventory := &wire.Inventory{Reports: l.book.Inventory(), Answers: answers}
 	inventory.RestoredAlone, inventory.Fenced = l.queue.Restored()
+	if l.Marks != nil {
+		inventory.Marks = l.Marks()
+	}
 	for _, r := range inventory.Reports {
 		l.addDoubt(r)
 	}

@@ -53,11 +53,11 @@ func OfRows(s *site.Site, group int, all []*wire.RowChange, taken, now time.Time
 	return b, b.passMark(mark{At: taken, Last: b.last[group]}, now)
 }
 
-// search saves the row by which the parent looks for later attempts, on the clusters that do not go back with it.
+// search saves the row by which the parent looks for the attempts of earlier epochs.
 func (b *Backup) search(s *site.Site, group int, workflows *parent.Restorer, save func([]*wire.RowChange) error) error {
 	var own []int32
 	for _, cluster := range s.Clusters {
-		if b.Alone {
+		if b.Alone || !b.MachinesAreOff {
 			own = append(own, int32(cluster.Group))
 		}
 	}

@@ -132,8 +132,7 @@ func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (
 	} else if !b.underway[job] {
 		return child.Restore(key, value, r)
 	}
-	value, err = fleet.Restore(key, value, r.Now)
-	return value, true, err
+	return value, true, nil
 }
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
@@ -201,7 +200,7 @@ func (b *Backup) Seed(config replica.Config) error {
 		drains = fleet.SavedDrains{}
 		restore = takingDrains(drains, charging(arrears, restore))
 	}
-	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
+	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone, MachinesAreOff: b.MachinesAreOff}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
@@ -241,9 +240,9 @@ func charging(arrears *child.Arrears, restore restorer) restorer {
 	}
 }
 
-// fence saves the row by which a scheduler's scripts wait for machines that may be running them.
+// fence saves the row by which a cluster's scripts wait for machines that may be running them.
 func (b *Backup) fence(s *site.Site, group int, save func([]*wire.RowChange) error) error {
-	if b.MachinesAreOff || group == core.ParentGroup && b.Alone || group != core.ParentGroup && s.Group(group).Slurm != nil {
+	if b.MachinesAreOff || group == core.ParentGroup || s.Group(group).Slurm != nil {
 		return nil
 	}
 	span := fleet.LongestUnheard(max(s.Policy.NodeTimeout, b.nodeTimeout))
