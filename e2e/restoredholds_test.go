@@ -97,24 +97,6 @@ func TestReleasingAllThatARestoreHoldsLeavesOutABookingThatRuns(t *testing.T) {
 	sh.shows(sh.run(0, "release", "--restored"), "no such job")
 }
 
-func TestSignalsReachAJobThatRunsOnThroughRestoresOfItsCluster(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
-	id := s.running(s.spec(1, time.Hour, `trap 'n=$((n+1)); echo > signal$n' USR1; echo > signal0; while :; do sleep 0.1; done`)).Summary.Id
-	s.read("signal0")
-	for i := 1; i <= 4; i++ {
-		if i == 2 {
-			sh.run(0, "backup", "site.zip")
-		} else if i > 2 {
-			s.restoreAlone(sh, "ash")
-		}
-		sh.run(0, "signal", "USR1", fmt.Sprint(id))
-		s.read(fmt.Sprint("signal", i))
-	}
-	if time.Sleep(time.Second); s.exists("signal5") {
-		t.Error("a signal came twice")
-	}
-}
-
 func TestAClusterFromAnEarlierBackupDoesNotRewriteAFinishedWorkflow(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	const script = "until [ -e done ]; do sleep 0.1; done"

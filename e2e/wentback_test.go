@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,18 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
 )
+
+// countsItsStarts notes each in a file of its job's.
+const countsItsStarts = `echo x >> starts$TUTTI_JOB_ID; until [ -e end$TUTTI_JOB_ID ]; do sleep 0.1; done`
+
+func (s *site) awaitStarts(id uint64, want int) {
+	s.Helper()
+	count := func() int { return strings.Count(s.read(fmt.Sprint("starts", id)), "x") }
+	s.eventually(fmt.Sprint(want, " starts of job ", id), func() bool { return count() >= want })
+	if got := count(); got != want {
+		s.Fatalf("job %d has started %d times, want %d", id, got, want)
+	}
+}
 
 func TestGoingOnFromOneOldDiskRunsNothingTwice(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
@@ -36,12 +49,11 @@ func TestGoingOnFromOneOldDiskRunsNothingTwice(t *testing.T) {
 		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
 	}
 	s.heldAfterRestore(ends)
-	s.touch(fmt.Sprint("end", runs))
-	s.finish(runs, tuttiv1.State_STATE_COMPLETED)
-	s.awaitStarts(runs, 1)
+	s.await(runs, "its report", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
 	sh.run(0, "resume", "ash[1-4]")
 	sh.run(0, "release", "--restored")
 	s.finish(ends, tuttiv1.State_STATE_COMPLETED)
+	s.awaitStarts(runs, 1)
 }
 
 // cancelAndGoBack cancels a job, does something more, and puts all of some groups' folders back to before that. It returns an error if the job then runs.

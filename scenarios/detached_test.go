@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -128,19 +127,20 @@ func detachAndRestore(t *testing.T, group string) error {
 	a.setAfter(a.fromLast(0), "other")
 	a.RunUntil(60)
 	ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: a.fromLast(1), Held: new(false)})
+	ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: a.fromLast(0), Held: new(false)})
 	a.RunUntil(140)
 	a.wantLast(tuttiv1.State_STATE_COMPLETED)
 	return errorIf(a.stateFromLast(1) != pending, "the other task has run, though the job that it waits for is held")
 }
 
-func TestARestoredArrayKeepsWaitingForAnotherSchedulersJob(t *testing.T) {
-	if err := detachAndRestore(t, parent); err != nil {
-		t.Error(err)
+func TestARestoredArrayKeepsWaitingThoughATaskHasLeftItSinceTheBackup(t *testing.T) {
+	for _, group := range []string{parent, "a"} {
+		t.Run(group, func(t *testing.T) {
+			if err := detachAndRestore(t, group); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-}
-
-func TestKnownARestoreOpensTheArrayOfATaskThatLeftItSinceTheBackup(t *testing.T) {
-	knownbug.Expect(t, "5020", detachAndRestore(t, "a"))
 }
 
 func TestARestoreCancelsNoTaskOfARunningArrayWhoseChainWasMended(t *testing.T) {
@@ -152,6 +152,8 @@ func TestARestoreCancelsNoTaskOfARunningArrayWhoseChainWasMended(t *testing.T) {
 	none := &tuttiv1.UpdateRequest{Id: a.id, After: &tuttiv1.Dependencies{}}
 	ask[*tuttiv1.UpdateResponse](s, "a", none)
 	ask[*tuttiv1.CancelResponse](s, "b", &tuttiv1.CancelRequest{Id: s.Number("other")})
+	a.RunUntil(45)
+	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: a.fromLast(1), Held: new(false)})
 	a.wantLast(pending, tuttiv1.State_STATE_COMPLETED)
 	a.Inject(fault(trace.Kill, "a", trace.AllReplicas, 2))
 	a.RunUntil(a.Now() + 15)

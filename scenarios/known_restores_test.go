@@ -58,7 +58,7 @@ func TestARestoredJobIsChargedUpToTheBackupThoughAnotherAgentWasQuiet(t *testing
 	}
 }
 
-// findAgain has one restore lose a job that fails at 53 s, and a second bring it back. It has a dependent on another cluster.
+// findAgain has one restore lose a job that times out, and a second bring it back, to be released. It has a dependent on another cluster.
 func findAgain(t *testing.T, gates trace.Gates) *stage {
 	s, first := replicated(t), job("first", "ann", 100, on("a", 1))
 	first.Limit = 43
@@ -66,6 +66,7 @@ func findAgain(t *testing.T, gates trace.Gates) *stage {
 	s.restore("a", 20, 50, 55)
 	s.send(10, first)
 	s.send(12, gated(job("next", "ann", 5, on("b", 1)), gates))
+	s.send(65, &trace.Line{Update: "first", Gates: trace.Gates{Held: new(false)}})
 	return s
 }
 

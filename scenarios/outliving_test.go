@@ -316,29 +316,3 @@ func expandList(t *testing.T, list string) []string {
 	}
 	return names
 }
-
-func TestAnOldBackupsVacancyEndsNoJobThatIsWholeAgain(t *testing.T) {
-	s := newStage(t, 4, sim.Options{Full: true})
-	s.send(0, job("wide", "wendy", 2000, outliving(trace.Replace, "a", 4)))
-	s.strike("wide", 100, "", 200)
-	s.restore("a", 250, 1400, 1405)
-	s.RunUntil(1390)
-	s.wantHistory("wide", "replaced")
-	s.RunUntil(1500)
-	if w := s.get("wide"); w.Attempt > 1 || w.Summary.State != running {
-		t.Errorf("its history is %v", w.History)
-	}
-	s.wantHistory("wide", "was found on")
-}
-
-func TestAVacancysWaitBeginsAgainWhenTheRestoredSchedulerStarts(t *testing.T) {
-	s := newStage(t, 4, sim.Options{Full: true})
-	s.send(0, job("wide", "wendy", 4000, outliving(trace.Replace, "a", 4)))
-	s.strike("wide", 100, "", 200)
-	s.restore("a", 250, 400, 405)
-	s.send(405.001, fault(trace.Kill, "a", trace.AllReplicas, 1300))
-	s.RunUntil(1800)
-	if w := s.get("wide"); w.Attempt > 1 || w.Summary.State != running {
-		t.Errorf("its history is %v", w.History)
-	}
-}

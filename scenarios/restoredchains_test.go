@@ -33,11 +33,11 @@ func TestAStartSinceTheBackupShowsThatWhatItWaitedForHadEnded(t *testing.T) {
 				if job := get(id); job.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 					t.Errorf("it would be released with all the others: %v", job)
 				}
-				ask[*tuttiv1.CancelResponse](s, group, &tuttiv1.CancelRequest{Id: id})
+				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: id, Settle: completed})
 			}
 			s.RunUntil(90)
 			ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: array, Held: new(false)})
-			s.RunUntil(260)
+			s.RunUntil(310)
 			if job := get(array); job.State != tuttiv1.State_STATE_COMPLETED {
 				t.Errorf("the array is %v", job)
 			}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -44,7 +43,8 @@ func TestAJobBehindARestoresFenceIsGivenNoStart(t *testing.T) {
 	}
 }
 
-func TestKnownLaterJobsEstimatesLeaveOutARestoresFence(t *testing.T) {
-	_, later := behindARestoresFence(t)
-	knownbug.Expect(t, "T37-6", errorIf(later.GetStart() != 0, "a job still waits, minutes after its reserved start"))
+func TestALaterJobIsGivenNoStartBeforeARestoresFence(t *testing.T) {
+	if _, later := behindARestoresFence(t); later.GetStart() != 0 {
+		t.Errorf("it still waits, minutes after its reserved start: %v", later)
+	}
 }

@@ -64,6 +64,8 @@ func TestADependencyThatWasReplacedAfterTheBackupCancelsNoRunningJob(t *testing.
 	ask[*tuttiv1.CancelResponse](s, "b", &tuttiv1.CancelRequest{Id: s.Number("old")})
 	s.RunUntil(29)
 	s.silence(trace.Isolate, s.nodeOf("mended", 0), 20)
-	s.wantAt(70, "mended", running)
+	s.RunUntil(70)
+	s.release("mended")
+	s.wantAt(75, "mended", running)
 	s.wantFate("doomed", tuttiv1.State_STATE_CANCELLED, "it needed")
 }

@@ -2,10 +2,12 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func (s *stage) afterAny(id uint64) *tuttiv1.GetRequest {
@@ -34,16 +36,21 @@ func stagingAcrossARestore(t *testing.T, backup float64) (s *stage, next *tuttiv
 	return s, next
 }
 
-func TestADependentWaitsForTheStageInOfAWorkflowThatTheRestoredParentLacks(t *testing.T) {
+func TestADependentOfAWorkflowThatTheRestoredParentLacksWaitsForItsOwner(t *testing.T) {
 	s, next := stagingAcrossARestore(t, 1)
-	s.wantStartOnC(next, 55, 65)
+	s.RunUntil(200)
+	if job := ask[*tuttiv1.GetResponse](s, "c", next).Job.Summary; job.State != pending || !strings.HasPrefix(job.Reason, jobspec.NeedsLost) {
+		t.Errorf("the dependent is %v", job)
+	}
 }
 
 func TestADependentWaitsForTheEpilogOfAWorkflowThatTheRestoredParentLacks(t *testing.T) {
 	s := machines(t)
-	line := slowEpilogs()
-	line.Prolog = "a[1-4]"
-	s.send(0, line)
+	for _, nodes := range []string{"a[1-4]", "b[1-4]"} {
+		line := slowEpilogs()
+		line.Prolog = nodes
+		s.send(0, line)
+	}
 	s.restore(parent, 1, 30, 35)
 	s.RunUntil(5)
 	spec := &tuttiv1.JobSpec{User: "ann", Limit: 10, Pieces: append(scriptOn("a"), scriptOn("b")...)}

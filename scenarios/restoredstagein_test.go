@@ -31,7 +31,7 @@ func stageInsAfterRestore(t *testing.T, w *trace.Line, away float64) (later []re
 
 // laterStageIns plays to the end, and returns those that follow the first attempt's, which must be on a.
 func (s *stage) laterStageIns() []record.Chore {
-	s.trace.Stop = 150
+	s.trace.Stop = 15 * minute
 	played, err := s.Finish()
 	if err != nil {
 		s.t.Fatal(err)
@@ -51,7 +51,10 @@ func TestAWorkflowWaitsForTheStageInThatARestoreHasForgottenAndNoLonger(t *testi
 		"booking":  func() *trace.Line { return booking("w", "bea", 220, 10, staging(on("a", 1), 200), on("b", 1)) },
 	}
 	for name, line := range kinds {
-		for away, within := range map[float64][2]float64{0: {35, 45}, 25: {54, 62}, hour: {70, 85}} {
+		for away, within := range map[float64][2]float64{0: {35, 45}, 25: {54, 62}, hour: {35 + 12*minute, 35 + 13*minute}} {
+			if name == "booking" && away == hour {
+				continue // Its start has passed by then.
+			}
 			t.Run(fmt.Sprint(name, away), func(t *testing.T) {
 				later := stageInsAfterRestore(t, line(), away)
 				if len(later) == 0 || later[0].Start < within[0] || later[0].Start > within[1] {

@@ -10,6 +10,8 @@ func TestADependentRunsOnceASecondRestoreHasFoundItsJob(t *testing.T) {
 	next.AfterOK = []string{"first"}
 	s.send(10, job("first", "ann", 70, on("a", 1)))
 	s.send(12, next)
-	s.wantAt(120, "first", completed)
-	s.wantAt(121, "next", completed)
+	s.RunUntil(65)
+	s.release("first")
+	s.wantAt(145, "first", completed)
+	s.wantAt(146, "next", completed)
 }

@@ -28,9 +28,9 @@ func TestAParentThatIsRestoredHasTheReservationsOfItsBackup(t *testing.T) {
 	s.wantFate("on b", tuttiv1.State_STATE_COMPLETED, "")
 	s.wantFate("beside", tuttiv1.State_STATE_COMPLETED, "")
 	s.RunUntil(140)
-	for _, id := range []string{"orphan", "survivor", "next"} {
-		s.wantFate(id, tuttiv1.State_STATE_COMPLETED, "")
-	}
+	s.wantFate("orphan", tuttiv1.State_STATE_FAILED, "it was stopped")
+	s.wantFate("survivor", tuttiv1.State_STATE_FAILED, "it was stopped")
+	s.wantFate("next", tuttiv1.State_STATE_COMPLETED, "")
 	s.wantFate("on a", tuttiv1.State_STATE_PENDING, "reservation night")
 }
 

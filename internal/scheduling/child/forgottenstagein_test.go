@@ -21,6 +21,7 @@ func TestARestoredJobWaitsForAStageInThatOnlyAnInventoryTellsOf(t *testing.T) {
 	})
 	backup := maps.Clone(s.host.disk)
 	backup[lobby.FenceKey], _ = proto.Marshal(&rows.RestoreFence{Last: s.state.Jobs, Span: int64(730 * time.Second)})
+	backup[CounterKey], _, _ = Restore(CounterKey, backup[CounterKey], lobby.Restoration{})
 	release := &tuttiv1.UpdateRequest{Id: id, Held: new(false)}
 	s.ask(release)
 	s.pass(5 * time.Second)

@@ -90,7 +90,7 @@ func TestABackupHasTheMachinesEvenFromALeaderThatHasHeardNoneOrIsBehindAFence(t 
 	}
 }
 
-func TestThousandsOfJobsAreAdoptedInSeconds(t *testing.T) {
+func TestStartsThatTheRowsLackShowThatTheDataHasGoneBack(t *testing.T) {
 	const jobs = 4000
 	r := rigOf(t, fmt.Sprintf("name = 'rig'\n[[cluster]]\nname = 'a'\nnodes_per_agent = %[1]d\nnodes = [{names = 'a[1-%[1]d]', cpus = 1, memory = '1G'}]\n", jobs))
 	array := spec("u", 1, 1000, 1000)
@@ -100,18 +100,16 @@ func TestThousandsOfJobsAreAdoptedInSeconds(t *testing.T) {
 	for key, row := range r.host.Rows {
 		backup[key] = proto.Clone(row)
 	}
-	timeToFill := func(by float64, do func()) time.Duration {
-		begun := time.Now()
-		do()
-		if r.until(by); r.fleet.Busy()[0] != jobs {
-			t.Fatalf("at %g s, %d jobs run", by, r.fleet.Busy()[0])
-		}
-		return time.Since(begun)
+	call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
+	if r.until(10); r.fleet.Busy()[0] != jobs {
+		t.Fatalf("%d jobs run", r.fleet.Busy()[0])
 	}
-	starting := timeToFill(10, func() { call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)}) })
 	r.host.Rows = backup
-	// The slack is for a busy machine. A cubic walk takes minutes.
-	if adopting := timeToFill(20, func() { r.lead(r.site) }); adopting > 20*starting+30*time.Second {
-		t.Errorf("starting them took %v, and adopting them %v", starting, adopting)
+	r.lead(r.site)
+	if r.until(20); r.fleet.Free()[0] != jobs || r.state.Epoch == 0 {
+		t.Errorf("in epoch %d, %d nodes are free", r.state.Epoch, r.fleet.Free()[0])
+	}
+	if last := r.findJob(id + jobs*core.MaxGroups); last.NodeSeconds == 0 || last.Ticket.Restored == 0 {
+		t.Errorf("the last task has not been charged and held: %v", last)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"connectrpc.com/connect/v2"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -26,8 +24,9 @@ func TestARestoredParentOutlivesAWorkflowFromBeforeAnUpgrade(t *testing.T) {
 	r.open(c)
 	r.report(a, over(a, wire.Outcome_OUTCOME_KILLED_ALONE, 110))
 	r.report(b, over(b, wire.Outcome_OUTCOME_NOT_STARTED, 110))
-	if err := r.call("ann", &tuttiv1.GetRequest{Id: first}).Err; connect.CodeOf(err) != connect.CodeOutOfRange || strings.Count(r.transcript(), "release") != 2 {
-		t.Errorf("want it released and gone, got %v", err)
+	call := r.call("ann", &tuttiv1.GetRequest{Id: first})
+	if got, _ := call.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_FAILED || strings.Count(r.transcript(), "release") != 2 {
+		t.Errorf("want it released and failed, got %v, %v", got, call.Err)
 	}
 }
 
@@ -44,7 +43,7 @@ func TestARestoredHostSeeksGuestsUntilALackedOnesStageInHasEnded(t *testing.T) {
 		end := reportIn(wire.Phase_PHASE_ENDED)
 		end.Lingers = lingers
 		r.report(a, end)
-		r.settleSurvivors()
+		r.followSearch()
 		if seeks := (served{r.Parent}).SeeksGuests(a); seeks != lingers {
 			t.Errorf("it lingers: %v, but guests are sought: %v", lingers, seeks)
 		}

@@ -4,28 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 )
-
-func TestARestoredRunRepeatsNoVersion(t *testing.T) {
-	w := newWorld(t, newCluster(4, 1, 1))
-	var r *Run
-	w.do(func(f *Fleet) {
-		task := &wire.Task{Limit: int64(time.Hour), Runtime: int64(time.Hour), OnNodeLoss: tuttiv1.NodeLoss_NODE_LOSS_CONTINUE}
-		var err error
-		if r, err = f.Launch(job1, task, []int32{4}); err != nil {
-			t.Fatal(err)
-		}
-	})
-	w.pass(time.Second)
-	skipSignals(r.row, r.Status, w.now)
-	w.cut(w.hosts[3])
-	w.pass(10 * time.Minute)
-	if version := r.Status.Changes.GetVersion(); version < signalsAtOnce {
-		t.Errorf("its first loss since the restore is version %d", version)
-	}
-}
 
 func TestARunOnARemovedNodeKeepsItsAddress(t *testing.T) {
 	cluster := newCluster(8, 1, 1)

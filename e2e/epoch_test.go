@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+)
+
+// savesSlowly has a file for each piece. Its first run takes longer to save than the usual grace, and any other ends at once.
+const savesSlowly = `log=log$TUTTI_JOB_ID-$TUTTI_PIECE
+if [ -e $log ]; then echo again >> $log; exit 0; fi
+trap 'sleep 7; echo saved >> $log; exit 1' TERM
+echo began >> $log; sleep 999 & wait`
+
+func (s *site) startSaving(spec *tuttiv1.JobSpec) uint64 {
+	spec.Grace = new(120.0)
+	id := s.running(spec).Summary.Id
+	for piece := range spec.Pieces {
+		s.read(fmt.Sprint("log", id, "-", piece))
+	}
+	return id
+}
+
+func (s *site) wantLogs(id uint64, pieces int, want string) {
+	s.Helper()
+	for piece := range pieces {
+		if got := strings.Join(strings.Fields(s.read(fmt.Sprint("log", id, "-", piece))), " "); got != want {
+			s.Errorf("piece %d of job %d has logged %q, want %q", piece, id, got, want)
+		}
+	}
+}
+
+func TestEachSchedulersRestoreStopsItsScriptsWithTheirGraceAndRunsThemAgainOnceAsked(t *testing.T) {
+	for _, group := range []string{"ash", "parent"} {
+		t.Run(group, func(t *testing.T) {
+			sh, s := newOperatedSite(t, smallSite)
+			ranged := s.spec(1, time.Hour, savesSlowly)
+			ranged.Pieces[0].MaxNodes = 2
+			pieces := map[uint64]int{s.startSaving(s.spec(1, time.Hour, savesSlowly, savesSlowly)): 2}
+			ordinary := s.startSaving(s.spec(1, time.Hour, savesSlowly))
+			pieces[s.startSaving(ranged)] = 1
+			if group == "ash" {
+				pieces[ordinary] = 1
+			}
+			sh.run(0, "backup", "site.zip")
+			time.Sleep(2 * time.Second) // The leases grow.
+			s.loseDisks(group)
+			sh.run(0, "restore", "--group", group, "site.zip")
+			sh.run(0, "up")
+			for id, count := range pieces {
+				s.await(id, "its hold", func(job *tuttiv1.Job) bool {
+					return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && strings.Contains(job.Summary.Reason, "held after a restore")
+				})
+				s.eventually("its save", func() bool { return strings.Contains(s.read(fmt.Sprint("log", id, "-0")), "saved") })
+				s.wantLogs(id, count, "began saved")
+			}
+			sh.run(0, "release", "--restored")
+			for id, count := range pieces {
+				s.finish(id, tuttiv1.State_STATE_COMPLETED)
+				s.wantLogs(id, count, "began saved again")
+			}
+			if group == "parent" {
+				s.await(ordinary, "it to run on", inState(tuttiv1.State_STATE_RUNNING))
+				s.wantLogs(ordinary, 1, "began")
+			}
+		})
+	}
+}
+
+func TestTheKeyOfAJobThatARestoredClusterLacksMakesNoSecondJob(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	keyed := func() *tuttiv1.JobSpec {
+		spec := s.spec(2, time.Hour, savesSlowly)
+		spec.Key, spec.NoRequeue, spec.Grace = "once", true, new(120.0)
+		return spec
+	}
+	id := s.startSaving(keyed())
+	s.loseDisks("ash")
+	sh.run(0, "restore", "--group", "ash", "site.zip")
+	sh.run(0, "up")
+	again := s.submit(keyed())
+	if again.Id != id || again.State != tuttiv1.State_STATE_FAILED || again.NodeSeconds < 2*7 {
+		t.Errorf("the repeat of job %d gets %v", id, again)
+	}
+	s.wantLogs(id, 1, "began saved")
+}
