@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // To this site's own users and admins a guest is a job of the parent's, which they can see, and which its user here or an admin can cancel.
@@ -102,7 +103,12 @@ func (g *guest) showAttempt(job *tuttiv1.Job, a *attempt) {
 func (g *guest) runsOf(report *wire.Report) (runs []*tuttiv1.PieceRun) {
 	pieces := g.row.Part.Pieces
 	for i, run := range report.Pieces {
-		runs = append(runs, jobspec.PieceRun(pieces[min(i, len(pieces)-1)].Nodes, run))
+		nodes := pieces[min(i, len(pieces)-1)].Nodes
+		if run.Ended != 0 && run.Started != 0 { // The part may since have been queued again, at another size.
+			had, _ := hostlist.Expand(cmp.Or(run.Changes.GetFirstNodes(), run.Nodes)) // Its own cluster wrote the list.
+			nodes = cmp.Or(int32(len(had)), nodes)
+		}
+		runs = append(runs, jobspec.PieceRun(nodes, run))
 	}
 	return runs
 }
