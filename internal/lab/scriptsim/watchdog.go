@@ -138,12 +138,15 @@ func (s *share) end() {
 	if receipt == nil || s.stage != nil {
 		return
 	}
-	s.after(watch.ReceiptAfter+s.world.draw(0, 50*time.Millisecond), func() {
-		if f := s.folder(); f != nil {
-			s.logf("leaves a receipt")
-			s.world.receipts[receipt.Share], f.receipted, s.account.Receipt = receipt.Exit, true, s.seconds()
-		}
-	})
+	s.after(max(0, core.Time(s.rules.State().Ended).Add(watch.ReceiptAfter).Sub(s.Now()))+s.world.draw(0, 50*time.Millisecond), func() { s.LeaveReceipt(receipt) })
+}
+
+// LeaveReceipt implements watch.Kernel.
+func (s *share) LeaveReceipt(receipt *wire.Receipt) {
+	if f := s.folder(); f != nil && s.stage == nil {
+		s.logf("leaves a receipt")
+		s.world.receipts[receipt.Share], f.receipted, s.account.Receipt = receipt.Exit, true, cmp.Or(s.account.Receipt, s.seconds())
+	}
 }
 
 func (s *share) leave() {

@@ -11,7 +11,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// ReceiptAfter is how long a scheduler has to save an end before its receipt is left.
+// ReceiptAfter is how long after its last process has gone a script's receipt is left, unless a scheduler has saved its end.
 const ReceiptAfter = 1500 * time.Millisecond
 
 // ignoresExit reports whether the owner has said that the script's own exit, at this point, counts as one with 0.
@@ -72,6 +72,18 @@ func (w *Watchdog) Calling() bool { return w.calling }
 func Foretell(state *wire.ShareState) {
 	state.Exit = &wire.End{Outcome: state.Outcome, At: state.Stopped, ExitCode: state.ExitCode}
 	state.Outcome, state.Stopped = wire.Outcome_OUTCOME_UNSPECIFIED, 0
+}
+
+// leaveEarlyReceipt keeps a slow roll call from putting that off, since the same cut may be about to take the machine. It returns when it is due.
+func (w *Watchdog) leaveEarlyReceipt() core.Time {
+	if due := w.emptied.Add(ReceiptAfter); w.now() < due {
+		return due
+	}
+	if receipt := w.Receipt(); receipt != nil && !w.receipted {
+		w.receipted = true
+		w.kernel.LeaveReceipt(receipt)
+	}
+	return core.Never
 }
 
 // Receipt returns what the watchdog of a share that has ended leaves in the working folder if no scheduler saves that end, or nil.

@@ -15,6 +15,8 @@ type Kernel interface {
 	Now() core.Time
 	// Publish shows the watchdog's state to its agent, and has it saved.
 	Publish()
+	// LeaveReceipt leaves one ahead of the end. The driver sees to the one that follows the end.
+	LeaveReceipt(receipt *wire.Receipt)
 	// WasTold reports whether the watchdog itself has been sent a signal to stop, even if Told has yet to be called.
 	WasTold() bool
 	// AwaitSignal waits for such a signal until a time, if any process is left to have a grace.

@@ -42,6 +42,8 @@ type Watchdog struct {
 	killAt  core.Time
 	// announced is set once the verdict has been published ahead of the end, and calling during the roll call.
 	announced, calling bool
+	// receipted is set once a receipt has been left during that call.
+	receipted bool
 	// emptied is when no process of the script was left. That is its end, though the roll call may go on.
 	emptied core.Time
 	// seenEmpty stands for that if the agent saw the script's exit, and the watchdog woke to find nothing left.
@@ -88,7 +90,7 @@ func (w *Watchdog) Advance() core.Time {
 	case w.Deferring():
 		return w.awaitOthers()
 	case w.emptied != 0 && w.calling:
-		return w.announce()
+		return min(w.announce(), w.leaveEarlyReceipt())
 	case w.emptied != 0:
 		w.finish()
 	case w.spawned && !w.settled():

@@ -43,7 +43,7 @@ func (w *watchdog) leaveReceipt() error {
 	if receipt == nil {
 		return nil
 	}
-	due := Now().Add(watch.ReceiptAfter)
+	due := core.Time(w.state.Ended).Add(watch.ReceiptAfter)
 	select {
 	case <-w.recorder.done:
 		_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
@@ -55,13 +55,30 @@ func (w *watchdog) leaveReceipt() error {
 	if !w.folder.has(specFile) {
 		return nil
 	}
+	w.earlyReceipt.Wait()
+	w.folder.awaitClerk(Now().Add(clerkPatience)) // An earlier receipt says less, and must not replace this one.
 	if w.folder.write(receiptFile, receipt, false) != nil {
 		return w.leaveUncopied(receipt)
 	}
+	return w.leaveCopy()
+}
+
+// LeaveReceipt implements watch.Kernel. If it fails, the one that follows the end still may not.
+func (w *watchdog) LeaveReceipt(receipt *wire.Receipt) {
+	w.earlyReceipt.Go(func() {
+		if w.folder.write(receiptFile, receipt, false) == nil {
+			_ = w.leaveCopy()
+		}
+	})
+}
+
+// leaveCopy has a clerk leave the receipt that is in the watchdog's folder.
+func (w *watchdog) leaveCopy() error {
 	input, err := os.Open(w.folder.path(receiptFile))
 	if err != nil {
 		return err
 	}
+	defer input.Close()
 	if err := syscall.Flock(int(input.Fd()), syscall.LOCK_EX); err != nil { // The clerk keeps it.
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 const awaitsEnd = "until [ -e end ]; do sleep 0.01; done"
@@ -192,6 +193,23 @@ func TestTheRollCallIsNoPartOfAScriptsLength(t *testing.T) {
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.Ended >= stillCalling || end.Ended < end.Stopped {
 		t.Errorf("the call went on at %d, and it ended as %v", stillCalling, end)
 	}
+}
+
+func TestASlowRollCallPutsOffNoReceipt(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	r.lead(r.another(0).standBy())
+	f := r.scripts.handles[r.order.Share].folder
+	// The call lasts until its roster has been read.
+	if err := errors.Join(os.Remove(f.path(rosterFile)), syscall.Mkfifo(f.path(rosterFile), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	r.write("end", "")
+	blank, exit := agent.BlankReceipt(r.order.Share, r.order.Job, r.order.Task, r.order.Task.Script), &wire.ShareState{}
+	r.eventually("a receipt", func() bool { return askClerk(findWord, blank, exit) == nil })
+	if err := os.WriteFile(f.path(rosterFile), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
 }
 
 // deafAddress returns one that takes so many connections, and then drops every try, as across a cut, because its queue is full.

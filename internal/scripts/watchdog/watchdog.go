@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -55,8 +56,9 @@ type watchdog struct {
 	child  *os.Process
 	routes routes
 	// wasTold reports whether the watchdog has been sent a signal to stop.
-	wasTold    func() bool
-	finishLine *finishLine
+	wasTold      func() bool
+	finishLine   *finishLine
+	earlyReceipt sync.WaitGroup
 	// outOfMemory reports whether a process has been killed for that since the launch, before which it is nil.
 	outOfMemory func() bool
 }
