@@ -35,11 +35,19 @@ func checkLeases(played *record.Record) error {
 		}
 	}
 	for _, run := range played.Runs {
-		if first := firstBad[attempt{run.ID, run.Attempt}]; first.Outcome == record.KilledAlone && *run.End > *first.End+leaseGap && !givenUp(played, run, *first.End) {
+		if first := firstBad[attempt{run.ID, run.Attempt}]; first.Outcome == record.KilledAlone && !wasOrdered(played, first) && *run.End > *first.End+leaseGap && !givenUp(played, run, *first.End) {
 			return fmt.Errorf("a lease of %s ran out on %s at %.3f, but it ran on %s until %.3f", run.ID, first.Nodes, *first.End, run.Nodes, *run.End)
 		}
 	}
 	return nil
+}
+
+// wasOrdered reports whether a run's machine says that it was told to stop, and so had not run out of lease. It
+// may end before a script that was lost earlier, and is still in its grace.
+func wasOrdered(played *record.Record, run record.Run) bool {
+	return slices.ContainsFunc(played.Processes, func(p record.Process) bool {
+		return p.ID == run.ID && p.Attempt == run.Attempt && p.Ordered && p.Outcome == record.KilledAlone && slices.Contains(expand(run.Nodes), expand(p.Nodes)[0])
+	})
 }
 
 // givenUp reports whether a machine of a run's attempt had been silent for the node timeout at some time.
