@@ -55,17 +55,18 @@ func (j *job) mayConcern(u *record.Update, a *attempt) bool {
 	return (u.Answer == record.Unknown || u.Replied >= a.firstStart) && (i+1 == len(j.attempts) || u.Sent <= j.attempts[i+1].firstStart)
 }
 
-// recalled reports whether a person may have asked for another run during an attempt.
+// recalled reports whether a person, or its retry_on, may have asked for another run during an attempt.
 func (j *job) recalled(a *attempt) bool { return j.recalledBy(a, never) }
 
 func (j *job) recalledBy(a *attempt, at float64) bool {
-	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+	return j.mayBeRetriedBy(a, at) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 		return u.Requeue && u.Answer != record.Refused && u.Sent <= at && j.mayConcern(u, a)
 	})
 }
 
 // checkRequeues checks that each request stops at most one attempt, and that another follows one that was granted, if there is time.
 func (h *history) checkRequeues(v *Verdict, j *job) {
+	h.checkRetries(v, j)
 	asked := 0
 	for _, u := range j.updates {
 		if !u.Requeue {

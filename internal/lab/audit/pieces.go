@@ -30,7 +30,7 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		if !piece.Service || j.cancelsPiece(run) {
 			continue
 		}
-		if run.Outcome == record.Completed && endOf(run) < work-record.MergeWithin.Seconds() && !h.disowned(run) {
+		if run.Outcome == record.Completed && !h.exitedByItself(run) && endOf(run) < work-record.MergeWithin.Seconds() && !h.disowned(run) {
 			v.blame(j, "stopped its service, piece %d, at %v, before the others had ended", *run.Piece, moment(endOf(run)))
 		} else if work < never && !j.lostWork(a) && late(run, or(run.Told, endOf(run)), work+j.gracesBefore(*run.Piece)) {
 			v.blame(j, "had only services left at %v, and piece %d ran until %v", moment(work), *run.Piece, moment(endOf(run)))

@@ -46,6 +46,7 @@ func timeAdded(lines []*trace.Line) (seconds float64) {
 		if job.Grace != nil {
 			seconds += float64(max(1, job.Tasks)) * *job.Grace
 		}
+		seconds += float64(max(1, job.Tasks)) * float64(job.Retries) * (min(job.Limit, *job.Runtime+1500) + recoveryTime)
 		for _, l := range lines {
 			if l.Update == job.ID && (l.Requeue || l.Limit != 0) {
 				seconds += float64(max(1, job.Tasks)) * min(max(job.Limit, l.Limit), *job.Runtime+1500)

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/audit"
 	"tutti/internal/lab/record"
@@ -184,6 +185,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.seed&excludingSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.addExclusions(dice{rand.New(rand.NewPCG(r.seed, 57))})
 	}
+	if r.hasRetries() {
+		addRetries(r.trace, dice{rand.New(rand.NewPCG(r.seed, 45))})
+	}
 	if r.hasScripts() {
 		r.fitPrologs()
 	}
@@ -251,7 +255,10 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err error) {
 	options.Seed, options.Ahead, options.OtherUsers = options.Seed+r.timing, r.ahead, users
 	if r.hasScripts() {
-		options.Scripts = r.addScripts
+		options.Scripts = func(line *trace.Line, spec *tuttiv1.JobSpec) {
+			r.addScripts(line, spec)
+			r.failServices(line, spec)
+		}
 	}
 	r.sim, err = sim.New(r.site, r.trace, options)
 	if err != nil {

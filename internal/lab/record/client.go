@@ -234,7 +234,7 @@ func (f *finisher) submit(j *job) Submit {
 	s := Submit{
 		ID: l.ID, Due: l.At, Sent: new(f.seconds(j.Sent)), Replied: f.seconds(j.Replied), Job: j.number,
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
-		NoRequeue: l.NoRequeue, Grace: l.Grace, Preemptible: l.Preemptible, Array: j.array, Gates: f.gatesOf(j),
+		NoRequeue: l.NoRequeue, Retries: retriesOf(l), Grace: l.Grace, Preemptible: l.Preemptible, Array: j.array, Gates: f.gatesOf(j),
 	}
 	if home := l.Facility(f.site); home != nil {
 		s.Home, s.Hosts = home.Name, f.hosts(l, home)
@@ -308,4 +308,11 @@ func (f *finisher) query(o observation) Query {
 		q.State = StateWord(o.state)
 	}
 	return q
+}
+
+func retriesOf(l *trace.Line) int {
+	if !slices.Contains(l.RetryOn, l.Exit) {
+		return 0
+	}
+	return int(cmp.Or(l.Retries, jobspec.UsualRetries))
 }

@@ -150,6 +150,8 @@ type Submit struct {
 	Pieces    []trace.Piece `json:"pieces,omitempty"`
 	NoRequeue bool          `json:"no_requeue,omitempty"`
 	Grace     *float64      `json:"grace,omitempty"`
+	// Retries counts the further runs that the exit code of its work asks for.
+	Retries int `json:"retries,omitempty"`
 	// The Priority of an Urgent job includes what that gives it.
 	Urgent      bool `json:"urgent,omitempty"`
 	Preemptible bool `json:"preemptible,omitempty"`
