@@ -196,7 +196,7 @@ func (h *history) checkFiles(v *Verdict, j *scriptedJob) {
 	for _, epilog := range j.epilogs {
 		v.Checked++
 		for _, p := range j.code {
-			if h.facilityOf(p.Cluster) != h.facilityOf(epilog.Cluster) {
+			if !h.shareFolder(j, p.Cluster, epilog.Cluster) {
 				continue
 			}
 			if at := p.beside(epilog); at != never {
@@ -214,7 +214,7 @@ func (h *history) checkFiles(v *Verdict, j *scriptedJob) {
 // preparedBy returns the last prolog or stage-in that a program's job had on its nodes before it, or nil.
 func (j *scriptedJob) preparedBy(p *program) (last *program) {
 	for _, other := range slices.Concat(j.prologs, j.code) {
-		prepares := other.Kind == record.Prolog || other.Kind == record.Stage && p.Kind != record.Stage
+		prepares := other.Kind == record.Prolog || other.Kind == record.Stage && p.Kind != record.Stage && other.Attempt == p.Attempt && other.Piece == p.Piece
 		if prepares && other.Start < p.Start && other.sharesNode(p) && (last == nil || other.Start > last.Start) {
 			last = other
 		}
@@ -222,8 +222,9 @@ func (j *scriptedJob) preparedBy(p *program) (last *program) {
 	return last
 }
 
-func (h *history) facilityOf(cluster string) string {
-	return h.Site.Clusters[slices.IndexFunc(h.Site.Clusters, func(c record.Cluster) bool { return c.Name == cluster })].Facility
+// shareFolder reports whether a job has the same id on two clusters. A partner gives it one for each.
+func (h *history) shareFolder(j *scriptedJob, a, b string) bool {
+	return a == b || j.submit != nil && h.cluster(a).Facility == j.submit.Home && h.cluster(b).Facility == j.submit.Home
 }
 
 // checkCheckpoints demands that a service is there for the pieces that need it, unless it was lost, failed or was singled out by its owner.

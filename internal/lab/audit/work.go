@@ -54,6 +54,9 @@ func (h *history) undisturbed(j *scriptedJob, attempt uint32, scripts []*program
 		if p.Attempt != attempt || p.Kind == record.Stage || slices.Contains(scripts, p) {
 			return false
 		}
+		if p.Kind == record.Script && j.pieceCancelled(p.Piece, never) && !j.submit.Pieces[p.Piece].Service {
+			return true // The cancel may not have taken effect.
+		}
 		return p.Lost && *p.End <= last+record.Simultaneous || timeOf(p.Stopped) <= last+record.Simultaneous && p.Outcome != record.Completed
 	})
 }
