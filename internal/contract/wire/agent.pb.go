@@ -32,7 +32,7 @@ const (
 	NodeStep_NODE_STEP_STAGING      NodeStep = 3
 	NodeStep_NODE_STEP_STAGED       NodeStep = 4
 	NodeStep_NODE_STEP_STAGE_FAILED NodeStep = 5
-	// It is of no more use to its job, and has the rest of a prolog or an epilog to run.
+	// It is of no more use to its job, and has the rest of a prolog or an epilog to run. That may have to wait.
 	NodeStep_NODE_STEP_TIDYING NodeStep = 6
 	// Its scheduler has stopped its share, and has yet to say whether the piece starts again there.
 	NodeStep_NODE_STEP_USED NodeStep = 7
@@ -821,14 +821,10 @@ func (x *ScriptPart) GetBytes() []byte {
 	return nil
 }
 
-// DismissNodes has those that no share has tidied, and is answered likewise.
+// DismissNodes has those that no share has leave their job, and is answered likewise. It begins only node epilogs.
 type DismissNodes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Nodes []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	// ExitCode is that of the script which last used them, for their epilogs.
-	ExitCode int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// Halt only stops their stage-ins. Those that owe an epilog are then used, and wait for further word.
-	Halt          bool `protobuf:"varint,3,opt,name=halt,proto3" json:"halt,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,20 +864,6 @@ func (x *DismissNodes) GetNodes() []int32 {
 		return x.Nodes
 	}
 	return nil
-}
-
-func (x *DismissNodes) GetExitCode() int32 {
-	if x != nil {
-		return x.ExitCode
-	}
-	return 0
-}
-
-func (x *DismissNodes) GetHalt() bool {
-	if x != nil {
-		return x.Halt
-	}
-	return false
 }
 
 // RunEpilogs has those of some nodes that wait to run a job's epilog begin it. The agent always answers with the nodes' steps.
@@ -958,10 +940,6 @@ func (x *RunEpilogs) GetStartBy() int64 {
 // NodeSteps is some nodes that are at one step.
 type NodeSteps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// AfterAttempt is the attempt of the job in after.
-	AfterAttempt uint32 `protobuf:"varint,1100,opt,name=after_attempt,json=afterAttempt,proto3" json:"after_attempt,omitempty"`
-	// Unstarted says of used nodes that no share of that attempt began on them.
-	Unstarted bool `protobuf:"varint,1101,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
 	// StagedAt is when the last of their stage-ins ended, on the agent's clock.
 	StagedAt int64    `protobuf:"varint,1102,opt,name=staged_at,json=stagedAt,proto3" json:"staged_at,omitempty"`
 	Nodes    []int32  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
@@ -973,7 +951,7 @@ type NodeSteps struct {
 	Failure *ShareState `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Stages says that a stage-in may be running on them, or will begin with no further order.
 	Stages bool `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
-	// After is the job whose code has run on them, and whose epilog has yet to end.
+	// After is the job for which they have been prepared or used, and whose epilog has yet to end.
 	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	// EpilogDue says that they have left that job, and wait for a RunEpilogs.
 	EpilogDue     bool `protobuf:"varint,8,opt,name=epilog_due,json=epilogDue,proto3" json:"epilog_due,omitempty"`
@@ -1009,20 +987,6 @@ func (x *NodeSteps) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
 func (*NodeSteps) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *NodeSteps) GetAfterAttempt() uint32 {
-	if x != nil {
-		return x.AfterAttempt
-	}
-	return 0
-}
-
-func (x *NodeSteps) GetUnstarted() bool {
-	if x != nil {
-		return x.Unstarted
-	}
-	return false
 }
 
 func (x *NodeSteps) GetStagedAt() int64 {
@@ -4240,20 +4204,16 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"U\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"0\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\bR\x04halt\"l\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"l\n" +
 	"\n" +
 	"RunEpilogs\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x1b\n" +
 	"\texit_code\x18\x03 \x01(\x05R\bexitCode\x12\x19\n" +
-	"\bstart_by\x18\x04 \x01(\x03R\astartBy\"\xed\x02\n" +
-	"\tNodeSteps\x12$\n" +
-	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x1d\n" +
-	"\tunstarted\x18\xcd\b \x01(\bR\tunstarted\x12\x1c\n" +
+	"\bstart_by\x18\x04 \x01(\x03R\astartBy\"\xb8\x02\n" +
+	"\tNodeSteps\x12\x1c\n" +
 	"\tstaged_at\x18\xce\b \x01(\x03R\bstagedAt\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
@@ -4263,7 +4223,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06stages\x18\x06 \x01(\bR\x06stages\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"epilog_due\x18\b \x01(\bR\tepilogDueJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03\">\n" +
+	"epilog_due\x18\b \x01(\bR\tepilogDueJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03J\x06\b\xcc\b\x10\xcd\bJ\x06\b\xcd\b\x10\xce\b\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
 	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xdc\x02\n" +

@@ -1066,7 +1066,7 @@ type Part struct {
 	AllPieces int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
 	// Deadline is the job's, for such a parent too.
 	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	// Longest is set with it, to the longest limit of any of the workflow's pieces.
+	// Longest is the longest limit of any of the workflow's pieces. It is set with a deadline, or if it is over the part's.
 	Longest int64 `protobuf:"varint,5400,opt,name=longest,proto3" json:"longest,omitempty"`
 	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
 	Home int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
@@ -4206,7 +4206,7 @@ type Report struct {
 	Fatal bool `protobuf:"varint,180,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// StageIns has, once the attempt has ended, the node-seconds of each piece's. One that failed also has its node and files.
 	StageIns []*RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
-	// Lingers says that the attempt has ended, and that a stage-in or an epilog of its job may still be running.
+	// Lingers says that the attempt has ended, and that a stage-in of its job, or a guest's epilog, may still be running.
 	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	// AfterEpilogs is as in the last Commit.
 	AfterEpilogs bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
