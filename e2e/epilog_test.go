@@ -190,3 +190,10 @@ func TestAnAgentsRestartRepeatsNoStageInOfAPieceThatIsStartingAgain(t *testing.T
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.wantLog("prolog", "prolog", "prepare", "prepare")
 }
+
+func TestEveryGroupOfAHetjobTellsItsEpilogTheScriptsExitCode(t *testing.T) {
+	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
+	check(t, os.WriteFile(filepath.Join(s.work, "het.sh"), []byte("#!/bin/sh\n#SBATCH -p ash -t 1\n#SBATCH hetjob\n#SBATCH -p birch -t 1\nexit 3\n"), 0o600))
+	s.typed("sbatch het.sh")
+	s.wantLog("3:0", "3:0")
+}

@@ -1,9 +1,12 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -219,4 +222,37 @@ func TestAWidePieceKeepsASpareUntilItsEnd(t *testing.T) {
 	r.wantNoFalseStart("w")
 	r.wantEpilogsApart("w")
 	r.wantStart("rest", 25, 26)
+}
+
+func TestSparesWithANodeEpilogKeepTheStartAndAreFreeAtOnce(t *testing.T) {
+	t.Parallel()
+	const cluster = "[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 1\nnode_epilog = '/bin/true'\n[[cluster.nodes]]\nnames = '%[1]s[1-4]'\ncpus = 1\nmemory = '1G'\n"
+	config, err := site.Parse("stage.toml", fmt.Appendf(fmt.Appendf([]byte("name = 'stage'\n"), cluster, "a"), cluster, "b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := prolog("a[1-4]", 5, 5)
+	line.Epilog = []float64{2, 2}
+	s := stageOf(t, config, sim.Options{}, line)
+	s.send(0, ailing("a1", trace.Launch))
+	s.send(1, job("w", "ann", 100, on("a", 1), on("b", 1)))
+	s.send(20, job("rest", "bob", 10, on("a", 2)))
+	r := s.finish(300)
+	r.wantNoFalseStart("w")
+	r.wantStart("rest", 25, 26)
+}
+
+// The cluster is full, so each piece needs its own node back.
+func TestNodesThatLeaveTwoPiecesInAStageInRejoinThem(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("w", "ann", 10, staging(on("a", 3), 100), on("a", 1)))
+	s.RunUntil(10)
+	s.silence(trace.Isolate, "a1", 15)
+	s.RunUntil(12)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a4", Reason: "a look"})
+	s.RunUntil(14)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a4", Resume: true})
+	r := s.finish(300)
+	r.wantNoFalseStart("w")
+	r.wantEpilogsApart("w")
 }

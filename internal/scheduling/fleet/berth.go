@@ -49,7 +49,10 @@ type Berth struct {
 	lastWords string
 	// whyHeld is set once its job's stage-in has lost nodes too often.
 	whyHeld string
-	// usable is its last census's.
+	// left has the nodes that have left it.
+	left []int32
+	// short and usable are its last census's.
+	short   bool
 	usable  func(lot int) bool
 	changed func()
 }
@@ -179,6 +182,7 @@ func (f *Fleet) unberth(n int32) {
 		if node.patience = f.cluster.Prolog.Limit; node.berth.quickest != 0 {
 			node.patience = node.berth.patience()
 		}
+		node.berth.left = append(node.berth.left, n)
 		node.berth.changed()
 		node.berth = nil
 	}
@@ -206,6 +210,7 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 	}
 	b.usable = usable
 	f.sift(b, usable)
+	b.short = int32(len(b.nodes)) < want
 	var ranked [4][]int32
 	for _, n := range b.nodes {
 		switch node := &f.pool.nodes[n]; {

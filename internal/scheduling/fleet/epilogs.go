@@ -185,10 +185,13 @@ func (f *Fleet) takeBack(n int32) {
 	f.pool.nodes[n].epilogDue = false
 }
 
-// Rejoin gives a berth up to so many of the nodes that wait for its job, if they suit a piece. It reports whether there were any.
+// Rejoin gives a berth up to so many of the nodes that wait for its job, if they suit a piece and the piece that they left can do without.
+// It reports whether there were any.
 func (f *Fleet) Rejoin(b *Berth, most int32, piece *tuttiv1.Piece) bool {
 	nodes := slices.DeleteFunc(f.waitingFor(b.run.Job, piece.Exclude), func(n int32) bool {
-		return !slices.Contains(f.cluster.Matching(piece), int32(f.cluster.Nodes[n].Class)) || !b.usable(f.pool.nodes[n].bin.lot)
+		wantedBack := func(other *Berth) bool { return other != b && other.short && slices.Contains(other.left, n) }
+		return !slices.Contains(f.cluster.Matching(piece), int32(f.cluster.Nodes[n].Class)) || !b.usable(f.pool.nodes[n].bin.lot) ||
+			!slices.Contains(b.left, n) && slices.ContainsFunc(f.traces[b.run.Job].berths, wantedBack)
 	})
 	if nodes = nodes[:min(len(nodes), int(most))]; len(nodes) == 0 {
 		return false
