@@ -549,10 +549,7 @@ func (x *ChildAbsences) GetSizes() []int32 {
 // ChildJob is an ordinary job. It moves to an archive when nothing of it is left.
 type ChildJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unseen is the first of its starts, as package fleet ranks them, that may have come after the backup that was restored.
-	// It is zero once the job has been launched since.
-	Unseen uint64 `protobuf:"varint,945,opt,name=unseen,proto3" json:"unseen,omitempty"`
-	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Spec's script has a row of its own, so that the queue stays small.
 	Spec      *tuttiv1.JobSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	HasScript bool             `protobuf:"varint,3,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
@@ -591,8 +588,7 @@ type ChildJob struct {
 	// Lingers marks a finished job of which a stage-in or an epilog may still be running.
 	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	// StagedIn is the last attempt for which its prepare command may have begun.
-	StagedIn      uint32            `protobuf:"varint,831,opt,name=staged_in,json=stagedIn,proto3" json:"staged_in,omitempty"`
-	Requeue       *ChildJob_Requeue `protobuf:"bytes,946,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	StagedIn      uint32 `protobuf:"varint,831,opt,name=staged_in,json=stagedIn,proto3" json:"staged_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,13 +621,6 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ChildJob) GetUnseen() uint64 {
-	if x != nil {
-		return x.Unseen
-	}
-	return 0
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -807,13 +796,6 @@ func (x *ChildJob) GetStagedIn() uint32 {
 		return x.StagedIn
 	}
 	return 0
-}
-
-func (x *ChildJob) GetRequeue() *ChildJob_Requeue {
-	if x != nil {
-		return x.Requeue
-	}
-	return nil
 }
 
 // ChildPart is a workflow's part that waits near the front of the queue.
@@ -1346,76 +1328,6 @@ func (x *ChildAbsences_Peak) GetUntil() int64 {
 	return 0
 }
 
-// Requeue is what it takes to undo that of a restored attempt, which may yet be found running.
-type ChildJob_Requeue struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Attempt     uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	At          int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	NodeSeconds float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
-	// History is the job's as it was before.
-	History       []*tuttiv1.Event `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChildJob_Requeue) Reset() {
-	*x = ChildJob_Requeue{}
-	mi := &file_tutti_rows_child_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChildJob_Requeue) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChildJob_Requeue) ProtoMessage() {}
-
-func (x *ChildJob_Requeue) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChildJob_Requeue.ProtoReflect.Descriptor instead.
-func (*ChildJob_Requeue) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
-}
-
-func (x *ChildJob_Requeue) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *ChildJob_Requeue) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *ChildJob_Requeue) GetNodeSeconds() float64 {
-	if x != nil {
-		return x.NodeSeconds
-	}
-	return 0
-}
-
-func (x *ChildJob_Requeue) GetHistory() []*tuttiv1.Event {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
 // Claim is nodes of each lot, held for a start. A lot is a class, unless a
 // maintenance window divides that.
 type ChildHold_Claim struct {
@@ -1441,7 +1353,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1365,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1468,7 @@ type ChildReservation_Take struct {
 
 func (x *ChildReservation_Take) Reset() {
 	*x = ChildReservation_Take{}
-	mi := &file_tutti_rows_child_proto_msgTypes[13]
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1480,7 @@ func (x *ChildReservation_Take) String() string {
 func (*ChildReservation_Take) ProtoMessage() {}
 
 func (x *ChildReservation_Take) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[13]
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,9 +1553,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xb1\b\n" +
-	"\bChildJob\x12\x17\n" +
-	"\x06unseen\x18\xb1\a \x01(\x04R\x06unseen\x12\x0e\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xeb\x06\n" +
+	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
@@ -1670,15 +1581,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
 	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparation\x12\x19\n" +
 	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1c\n" +
-	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedIn\x127\n" +
-	"\arequeue\x18\xb2\a \x01(\v2\x1c.tutti.rows.ChildJob.RequeueR\arequeue\x1a\x81\x01\n" +
-	"\aRequeue\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\x12!\n" +
-	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12)\n" +
-	"\ahistory\x18\x04 \x03(\v2\x0f.tutti.v1.EventR\ahistoryB\n" +
+	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedInB\n" +
 	"\n" +
-	"\b_chargedJ\x04\b[\x10\\\"f\n" +
+	"\b_chargedJ\x06\b\xb1\a\x10\xb2\aJ\x04\b[\x10\\J\x06\b\xb2\a\x10\xb3\a\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
@@ -1762,7 +1667,7 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),          // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),            // 1: tutti.rows.ChildState
@@ -1776,60 +1681,57 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildHold)(nil),             // 9: tutti.rows.ChildHold
 	(*ChildReservation)(nil),      // 10: tutti.rows.ChildReservation
 	(*ChildAbsences_Peak)(nil),    // 11: tutti.rows.ChildAbsences.Peak
-	(*ChildJob_Requeue)(nil),      // 12: tutti.rows.ChildJob.Requeue
-	(*ChildHold_Claim)(nil),       // 13: tutti.rows.ChildHold.Claim
-	(*ChildReservation_Take)(nil), // 14: tutti.rows.ChildReservation.Take
-	(*wire.OldPiece)(nil),         // 15: tutti.wire.OldPiece
-	(*wire.RunStatus)(nil),        // 16: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),       // 17: tutti.v1.JobSpec
-	(tuttiv1.State)(0),            // 18: tutti.v1.State
-	(*tuttiv1.Event)(nil),         // 19: tutti.v1.Event
-	(*Ticket)(nil),                // 20: tutti.rows.Ticket
-	(*tuttiv1.Correction)(nil),    // 21: tutti.v1.Correction
-	(*Preparation)(nil),           // 22: tutti.rows.Preparation
-	(*wire.Part)(nil),             // 23: tutti.wire.Part
-	(*wire.Task)(nil),             // 24: tutti.wire.Task
-	(*wire.Hope)(nil),             // 25: tutti.wire.Hope
-	(*wire.Room)(nil),             // 26: tutti.wire.Room
-	(*wire.Payer)(nil),            // 27: tutti.wire.Payer
-	(*wire.Reserved)(nil),         // 28: tutti.wire.Reserved
+	(*ChildHold_Claim)(nil),       // 12: tutti.rows.ChildHold.Claim
+	(*ChildReservation_Take)(nil), // 13: tutti.rows.ChildReservation.Take
+	(*wire.OldPiece)(nil),         // 14: tutti.wire.OldPiece
+	(*wire.RunStatus)(nil),        // 15: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),       // 16: tutti.v1.JobSpec
+	(tuttiv1.State)(0),            // 17: tutti.v1.State
+	(*tuttiv1.Event)(nil),         // 18: tutti.v1.Event
+	(*Ticket)(nil),                // 19: tutti.rows.Ticket
+	(*tuttiv1.Correction)(nil),    // 20: tutti.v1.Correction
+	(*Preparation)(nil),           // 21: tutti.rows.Preparation
+	(*wire.Part)(nil),             // 22: tutti.wire.Part
+	(*wire.Task)(nil),             // 23: tutti.wire.Task
+	(*wire.Hope)(nil),             // 24: tutti.wire.Hope
+	(*wire.Room)(nil),             // 25: tutti.wire.Room
+	(*wire.Payer)(nil),            // 26: tutti.wire.Payer
+	(*wire.Reserved)(nil),         // 27: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
 	2,  // 1: tutti.rows.ChildState.clocks:type_name -> tutti.rows.ChildClock
 	4,  // 2: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	15, // 3: tutti.rows.ChildState.old_pieces:type_name -> tutti.wire.OldPiece
-	16, // 4: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	14, // 3: tutti.rows.ChildState.old_pieces:type_name -> tutti.wire.OldPiece
+	15, // 4: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
 	11, // 5: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	17, // 6: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	18, // 7: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	16, // 8: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	19, // 9: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	20, // 10: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	16, // 6: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	17, // 7: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	15, // 8: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	18, // 9: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	19, // 10: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 11: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	21, // 12: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	22, // 13: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
-	12, // 14: tutti.rows.ChildJob.requeue:type_name -> tutti.rows.ChildJob.Requeue
-	23, // 15: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 16: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	23, // 17: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	24, // 18: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	13, // 19: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	13, // 20: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 21: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	13, // 22: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	25, // 23: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	16, // 24: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
-	26, // 25: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	27, // 26: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
-	28, // 27: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	14, // 28: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	19, // 29: tutti.rows.ChildJob.Requeue.history:type_name -> tutti.v1.Event
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 12: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	21, // 13: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	22, // 14: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 15: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	22, // 16: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	23, // 17: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	12, // 18: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	12, // 19: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 20: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	12, // 21: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	24, // 22: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	15, // 23: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
+	25, // 24: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	26, // 25: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
+	27, // 26: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	13, // 27: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1847,7 +1749,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,8 +162,6 @@ type FleetRun struct {
 	RestartBy int64 `protobuf:"varint,221,opt,name=restart_by,json=restartBy,proto3" json:"restart_by,omitempty"`
 	// RestartAsked is when its owner last asked for that.
 	RestartAsked int64 `protobuf:"varint,8300,opt,name=restart_asked,json=restartAsked,proto3" json:"restart_asked,omitempty"`
-	// Restored is set from a restore until its script is heard to be running. It may have finished since the backup.
-	Restored bool `protobuf:"varint,740,opt,name=restored,proto3" json:"restored,omitempty"`
 	// LeadNode is where that script last ran, and script_restarts counts the orders to start it again.
 	LeadNode       int32  `protobuf:"varint,222,opt,name=lead_node,json=leadNode,proto3" json:"lead_node,omitempty"`
 	ScriptRestarts uint32 `protobuf:"varint,223,opt,name=script_restarts,json=scriptRestarts,proto3" json:"script_restarts,omitempty"`
@@ -183,9 +181,7 @@ type FleetRun struct {
 	// Places has the latest word of the job's pieces.
 	Places []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
 	// Prolonged says that the task's limit has grown since the start.
-	Prolonged bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
-	// Lost has the shares whose loss it has outlived.
-	Lost          []uint64 `protobuf:"fixed64,530,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Prolonged     bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,13 +552,6 @@ func (x *FleetRun) GetRestartAsked() int64 {
 	return 0
 }
 
-func (x *FleetRun) GetRestored() bool {
-	if x != nil {
-		return x.Restored
-	}
-	return false
-}
-
 func (x *FleetRun) GetLeadNode() int32 {
 	if x != nil {
 		return x.LeadNode
@@ -638,13 +627,6 @@ func (x *FleetRun) GetProlonged() bool {
 		return x.Prolonged
 	}
 	return false
-}
-
-func (x *FleetRun) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
 }
 
 // FleetFarewell is the bill for the grace of a script that was last stopped to start again.
@@ -1506,9 +1488,7 @@ type FleetVacancy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  int32                  `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Due is when the run stops waiting.
-	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
-	// Restored is set from a restore until the first leader after it.
-	Restored      bool `protobuf:"varint,1300,opt,name=restored,proto3" json:"restored,omitempty"`
+	Due           int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,13 +1535,6 @@ func (x *FleetVacancy) GetDue() int64 {
 		return x.Due
 	}
 	return 0
-}
-
-func (x *FleetVacancy) GetRestored() bool {
-	if x != nil {
-		return x.Restored
-	}
-	return false
 }
 
 // FleetRecruit is what sets a share apart from those with which its run started.
@@ -1800,7 +1773,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x9c\x0f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xfa\x0e\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1856,8 +1829,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
 	"\n" +
 	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12$\n" +
-	"\rrestart_asked\x18\xec@ \x01(\x03R\frestartAsked\x12\x1b\n" +
-	"\brestored\x18\xe4\x05 \x01(\bR\brestored\x12\x1c\n" +
+	"\rrestart_asked\x18\xec@ \x01(\x03R\frestartAsked\x12\x1c\n" +
 	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
 	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
 	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12$\n" +
@@ -1868,8 +1840,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bfarewell\x18\xe6\x01 \x01(\v2\x19.tutti.rows.FleetFarewellR\bfarewell\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
 	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x1d\n" +
-	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\x12\x13\n" +
-	"\x04lost\x18\x92\x04 \x03(\x06R\x04lost\"O\n" +
+	"\tprolonged\x18\x98\x02 \x01(\bR\tprolongedJ\x06\b\xe4\x05\x10\xe5\x05J\x06\b\x92\x04\x10\x93\x04\"O\n" +
 	"\rFleetFarewell\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x01R\x05grace\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x01R\x05nodes\x12\x12\n" +
@@ -1949,12 +1920,12 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
 	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
 	"\acalling\x18\x06 \x01(\bR\acalling\x12\x16\n" +
-	"\x06script\x18\a \x01(\x05R\x06script\"Q\n" +
+	"\x06script\x18\a \x01(\x05R\x06script\"<\n" +
 	"\fFleetVacancy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x10\n" +
-	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x1b\n" +
-	"\brestored\x18\x94\n" +
-	" \x01(\bR\brestored\"\xb4\x01\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03dueJ\x06\b\x94\n" +
+	"\x10\x95\n" +
+	"\"\xb4\x01\n" +
 	"\fFleetRecruit\x12\x1f\n" +
 	"\breplaces\x18\x01 \x01(\x05H\x00R\breplaces\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +

@@ -438,7 +438,7 @@ type LobbyArray struct {
 	Weight int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Name is its spec's. Formats 1 to 6 lack it.
 	Name *string `protobuf:"bytes,23,opt,name=name,proto3,oneof" json:"name,omitempty"`
-	// Overtaken says that a restore has found a task running in spite of after, so that one which fails cancels nothing.
+	// Overtaken says that a restore has found a task to have started in spite of after, so that one which fails cancels nothing.
 	Overtaken bool `protobuf:"varint,1300,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// HeldForFailures is set once its tasks have been held for quick failures in a row, which happens only once.
 	HeldForFailures bool `protobuf:"varint,8300,opt,name=held_for_failures,json=heldForFailures,proto3" json:"held_for_failures,omitempty"`

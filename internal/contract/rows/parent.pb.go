@@ -1245,7 +1245,7 @@ func (x *ParentReservation) GetClasses() []int32 {
 	return nil
 }
 
-// ParentSearch says where a restored parent has yet to look for attempts that are later than its backup.
+// ParentSearch says where attempts of earlier epochs may be left.
 type ParentSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Before is an id above all that were given out before the restore.
@@ -1299,61 +1299,6 @@ func (x *ParentSearch) GetGroups() []int32 {
 	return nil
 }
 
-// ParentSurvivor is a workflow of which that search has found something.
-type ParentSurvivor struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Groups have attempts of it that the parent has yet to take over or release.
-	Groups []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// PiecedTogether marks a live workflow of whose submission too little was found for another start.
-	PiecedTogether bool `protobuf:"varint,2,opt,name=pieced_together,json=piecedTogether,proto3" json:"pieced_together,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ParentSurvivor) Reset() {
-	*x = ParentSurvivor{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ParentSurvivor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ParentSurvivor) ProtoMessage() {}
-
-func (x *ParentSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ParentSurvivor.ProtoReflect.Descriptor instead.
-func (*ParentSurvivor) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ParentSurvivor) GetGroups() []int32 {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-func (x *ParentSurvivor) GetPiecedTogether() bool {
-	if x != nil {
-		return x.PiecedTogether
-	}
-	return false
-}
-
 // ParentEpilogs has the clusters whose nodes owe a workflow epilogs. It may outlast the workflow.
 type ParentEpilogs struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,7 +1312,7 @@ type ParentEpilogs struct {
 
 func (x *ParentEpilogs) Reset() {
 	*x = ParentEpilogs{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[11]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1324,7 @@ func (x *ParentEpilogs) String() string {
 func (*ParentEpilogs) ProtoMessage() {}
 
 func (x *ParentEpilogs) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[11]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1337,7 @@ func (x *ParentEpilogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentEpilogs.ProtoReflect.Descriptor instead.
 func (*ParentEpilogs) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ParentEpilogs) GetJob() uint64 {
@@ -1430,7 +1375,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[12]
+	mi := &file_tutti_rows_parent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1387,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[12]
+	mi := &file_tutti_rows_parent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,10 +1565,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\aclasses\x18\x05 \x03(\x05R\aclasses\">\n" +
 	"\fParentSearch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\x05R\x06groups\"Q\n" +
-	"\x0eParentSurvivor\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\x05R\x06groups\x12'\n" +
-	"\x0fpieced_together\x18\x02 \x01(\bR\x0epiecedTogether\"S\n" +
+	"\x06groups\x18\x02 \x03(\x05R\x06groups\"S\n" +
 	"\rParentEpilogs\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x05R\x06groups\x12\x18\n" +
@@ -1642,7 +1584,7 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
@@ -1655,44 +1597,43 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*ParentStandby)(nil),          // 8: tutti.rows.ParentStandby
 	(*ParentReservation)(nil),      // 9: tutti.rows.ParentReservation
 	(*ParentSearch)(nil),           // 10: tutti.rows.ParentSearch
-	(*ParentSurvivor)(nil),         // 11: tutti.rows.ParentSurvivor
-	(*ParentEpilogs)(nil),          // 12: tutti.rows.ParentEpilogs
-	(*ParentProgress_Culprit)(nil), // 13: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 14: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 15: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 16: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 17: tutti.v1.Event
-	(*Ticket)(nil),                 // 18: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 19: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 20: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 21: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 22: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 23: tutti.wire.RunStatus
-	(*tuttiv1.Reservation)(nil),    // 24: tutti.v1.Reservation
-	(*wire.Payer)(nil),             // 25: tutti.wire.Payer
+	(*ParentEpilogs)(nil),          // 11: tutti.rows.ParentEpilogs
+	(*ParentProgress_Culprit)(nil), // 12: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 13: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 14: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 15: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 16: tutti.v1.Event
+	(*Ticket)(nil),                 // 17: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 18: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 19: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 20: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 21: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 22: tutti.wire.RunStatus
+	(*tuttiv1.Reservation)(nil),    // 23: tutti.v1.Reservation
+	(*wire.Payer)(nil),             // 24: tutti.wire.Payer
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	2,  // 0: tutti.rows.ParentCounter.fences:type_name -> tutti.rows.ParentFence
-	14, // 1: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	13, // 1: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 2: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	15, // 3: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	13, // 4: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	16, // 5: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	17, // 6: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	18, // 7: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	19, // 8: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	20, // 9: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	21, // 10: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	22, // 11: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	20, // 12: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	23, // 13: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
-	18, // 14: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	16, // 15: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	23, // 16: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	21, // 17: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	24, // 18: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	16, // 19: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	25, // 20: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	14, // 3: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	12, // 4: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	15, // 5: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	16, // 6: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	17, // 7: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	18, // 8: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	19, // 9: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	20, // 10: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	21, // 11: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	19, // 12: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	22, // 13: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
+	17, // 14: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	15, // 15: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	22, // 16: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	20, // 17: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	23, // 18: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	15, // 19: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	24, // 20: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1716,7 +1657,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

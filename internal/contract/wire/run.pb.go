@@ -275,11 +275,7 @@ type Task struct {
 	// Feeds says that it spans sites, and that a service may be stopped for its end.
 	Feeds bool `protobuf:"varint,6100,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// Booked marks a booking, which may not ask for its own requeue.
-	Booked bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
-	// PiecesAbroad are its workflow's at other sites, with empty scripts. A part's first task has them, for a parent that is restored.
-	PiecesAbroad []*tuttiv1.Piece `protobuf:"bytes,700,rep,name=pieces_abroad,json=piecesAbroad,proto3" json:"pieces_abroad,omitempty"`
-	// KeepWaiting is the job's, in the same task and for the same reason.
-	KeepWaiting   bool `protobuf:"varint,945,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	Booked        bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,20 +600,6 @@ func (x *Task) GetFeeds() bool {
 func (x *Task) GetBooked() bool {
 	if x != nil {
 		return x.Booked
-	}
-	return false
-}
-
-func (x *Task) GetPiecesAbroad() []*tuttiv1.Piece {
-	if x != nil {
-		return x.PiecesAbroad
-	}
-	return nil
-}
-
-func (x *Task) GetKeepWaiting() bool {
-	if x != nil {
-		return x.KeepWaiting
 	}
 	return false
 }
@@ -1688,8 +1670,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc7\n" +
-	"\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xfc\t\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1738,11 +1719,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\tfar_nodes\x18\xea\x05 \x01(\x05R\bfarNodes\x12\x19\n" +
 	"\alongest\x18\x98* \x01(\x03R\alongest\x12\x15\n" +
 	"\x05feeds\x18\xd4/ \x01(\bR\x05feeds\x12\x17\n" +
-	"\x06booked\x18\xc2\x03 \x01(\bR\x06booked\x125\n" +
-	"\rpieces_abroad\x18\xbc\x05 \x03(\v2\x0f.tutti.v1.PieceR\fpiecesAbroad\x12\"\n" +
-	"\fkeep_waiting\x18\xb1\a \x01(\bR\vkeepWaitingB\x06\n" +
+	"\x06booked\x18\xc2\x03 \x01(\bR\x06bookedB\x06\n" +
 	"\x04_gidB\b\n" +
-	"\x06_grace\"7\n" +
+	"\x06_graceJ\x06\b\xbc\x05\x10\xbd\x05J\x06\b\xb1\a\x10\xb2\a\"7\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\"\xc9\x01\n" +
@@ -1897,9 +1876,8 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*tuttiv1.Array)(nil),   // 14: tutti.v1.Array
 	(*tuttiv1.Warning)(nil), // 15: tutti.v1.Warning
 	(tuttiv1.NodeLoss)(0),   // 16: tutti.v1.NodeLoss
-	(*tuttiv1.Piece)(nil),   // 17: tutti.v1.Piece
-	(*tuttiv1.Signal)(nil),  // 18: tutti.v1.Signal
-	(*tuttiv1.Event)(nil),   // 19: tutti.v1.Event
+	(*tuttiv1.Signal)(nil),  // 17: tutti.v1.Signal
+	(*tuttiv1.Event)(nil),   // 18: tutti.v1.Event
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
@@ -1907,26 +1885,25 @@ var file_tutti_wire_run_proto_depIdxs = []int32{
 	15, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
 	4,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
 	16, // 4: tutti.wire.Task.on_node_loss:type_name -> tutti.v1.NodeLoss
-	17, // 5: tutti.wire.Task.pieces_abroad:type_name -> tutti.v1.Piece
-	18, // 6: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	12, // 7: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	7,  // 8: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 9: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
-	0,  // 10: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	10, // 11: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	8,  // 12: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	1,  // 13: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
-	0,  // 14: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
-	11, // 15: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
-	2,  // 16: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
-	19, // 17: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
-	8,  // 18: tutti.wire.Changes.loss:type_name -> tutti.wire.End
-	18, // 19: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 5: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	12, // 6: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	7,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 8: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
+	0,  // 9: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	10, // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	8,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 12: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	0,  // 13: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
+	11, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
+	2,  // 15: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
+	18, // 16: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
+	8,  // 17: tutti.wire.Changes.loss:type_name -> tutti.wire.End
+	17, // 18: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }

@@ -45,7 +45,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays end:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
-		names waits readiness service stop_order ignore_exit world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays pieces_abroad:stays keep_waiting:stays home_job:stays home:stays comment:stays features:stays
+		names waits readiness service stop_order ignore_exit world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
 		prepare_limit:stays on_node_loss restarts:stays exclude:barred booked:stays preemptible all_nodes far_nodes longest:span feeds`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
