@@ -125,11 +125,19 @@ func dialPiece(layout *wire.Layout, piece int32) (net.Conn, error) {
 	if dial, ok := errors.AsType[*net.OpError](lost.error); !ok || dial.Op != "dial" || !dial.Timeout() && !outOfReach(dial) {
 		return Dial(context.Background(), endpoint, math.MaxInt64) // Its machine has answered.
 	}
+	return nil, noRoute(order, piece, firstNodeOf(order, piece), err)
+}
+
+// firstNodeOf asks afresh, since a step can begin before its node has been told where the other pieces are.
+func firstNodeOf(order *wire.StartShare, piece int32) string {
 	node := order.Setting.Meeting.Leads[piece]
-	for _, place := range layout.Places {
-		if names := jobenv.NodeNames(place.Nodes); place.Piece == piece && len(names) > 0 {
-			node = names[0]
+	_ = Watch(context.Background(), func(latest *wire.Layout) bool { // Without an answer, the host names it.
+		for _, place := range latest.Places {
+			if names := jobenv.NodeNames(place.Nodes); place.Piece == piece && len(names) > 0 {
+				node = names[0]
+			}
 		}
-	}
-	return nil, noRoute(order, piece, node, err)
+		return false
+	})
+	return node
 }
