@@ -88,7 +88,8 @@ func (r *Record) BeyondRuns() map[string]bool {
 		again := p.Kind == Script && slices.ContainsFunc(r.Processes[:i], func(old Process) bool {
 			return old.Kind == Script && old.Job == p.Job && old.Attempt == p.Attempt && old.Piece == p.Piece
 		})
-		lost := p.Kind == Script && (p.Lost || p.Outcome == NodeFailure)
+		unheard := p.Saved == nil || p.Frozen != nil || *p.Saved > *p.End+core.SilenceShown.Seconds()
+		lost := p.Kind == Script && (p.Lost || p.Outcome == NodeFailure || unheard)
 		atLimit := p.Kind == Script && p.Done && math.Abs(*p.Exit-p.Start-p.Limit) < 2*Simultaneous
 		jobs[p.ID] = jobs[p.ID] || again || atLimit || lost && slices.ContainsFunc(r.Submits, func(s Submit) bool {
 			return s.ID == p.ID && trace.OnNodeLoss(s.Pieces, &p.Piece, p.Cluster) != ""
