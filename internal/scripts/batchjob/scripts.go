@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -114,7 +115,7 @@ func (s *guardedScripts) keepGuards() {
 		}
 	}
 	if s.guards.synchronise() {
-		s.guards.tellGrace(jobspec.Grace(s.order.Task, watchdog.EndedBySlurm, true))
+		s.guards.tellGrace(jobspec.Grace(s.order.Task, watch.EndedBySlurm, true))
 		if s.lease > s.order.Lease && !s.guards.steady {
 			s.guards.steady = true
 			s.guards.order(steadyWord, 0)
@@ -131,7 +132,7 @@ func (s *guardedScripts) keepGuards() {
 // followScript does to the tasks what the watchdog has done to the script.
 func (s *guardedScripts) followScript() {
 	started, ended := core.Time(s.state.Started), s.state.Phase == wire.ShareState_PHASE_ENDED
-	if s.state.Ran && s.warning != nil && watchdog.Now() >= watchdog.WarningDue(s.warning, started, started.Add(time.Duration(s.order.Task.Limit))) {
+	if s.state.Ran && s.warning != nil && watchdog.Now() >= watch.WarningDue(s.warning, started, started.Add(time.Duration(s.order.Task.Limit))) {
 		s.signalTasks(s.warning.Signal)
 		s.warning = nil
 	}
@@ -159,7 +160,7 @@ func (s *guardedScripts) followFence(next *wire.ShareState) {
 
 func (s *guardedScripts) News() []*wire.ShareState {
 	for _, state := range s.Scripts.News() {
-		if state.Outcome == watchdog.EndedBySlurm {
+		if state.Outcome == watch.EndedBySlurm {
 			state = proto.CloneOf(state)
 			state.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
 		}

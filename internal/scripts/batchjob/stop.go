@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -45,7 +46,7 @@ func (s *guardedScripts) Kill(order *wire.KillShare) {
 	case order.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || order.AtOnce:
 		s.Scripts.Kill(order)
 	case s.bySlurm:
-		s.Scripts.Kill(&wire.KillShare{Share: order.Share, Outcome: watchdog.EndedBySlurm})
+		s.Scripts.Kill(&wire.KillShare{Share: order.Share, Outcome: watch.EndedBySlurm})
 	default:
 		s.hurry()
 	}
@@ -74,7 +75,7 @@ func (s *guardedScripts) stopTasks() {
 		case s.signalled || s.guards.toldHere():
 			s.awaitSlurmsSignal()
 		case s.exitedByItself():
-			s.terminateStepsBefore(s.stopped.Add(watchdog.SlurmsTurn)) // What it has left goes on unwarned until then.
+			s.terminateStepsBefore(s.stopped.Add(watch.SlurmsTurn)) // What it has left goes on unwarned until then.
 		default:
 			s.terminateStepsBefore(max(s.stopped, core.Time(s.state.TerminatedAt)))
 		}
@@ -84,7 +85,7 @@ func (s *guardedScripts) stopTasks() {
 		time.AfterFunc(toldTime, func() {
 			askSlurm(s.ticket, s.post, func(job standing) { s.signalled = s.signalled || job.ended })
 		})
-		time.AfterFunc(watchdog.SlurmsTurn, func() { s.post(terminate) })
+		time.AfterFunc(watch.SlurmsTurn, func() { s.post(terminate) })
 		return
 	}
 	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -23,7 +24,7 @@ func TestAPilotAwaitsSlurmsOwnSignalOnceAnotherNodeHasHadIt(t *testing.T) {
 	s.guards.hear("ash2", toldWord, 0)
 	s.findLoss(true)
 	(<-events)()
-	if s.findLoss(true) && watchdog.Now() < s.guards.toldAt.Add(toldTime+watchdog.SlurmsTurn) {
+	if s.findLoss(true) && watchdog.Now() < s.guards.toldAt.Add(toldTime+watch.SlurmsTurn) {
 		t.Errorf("it has already stopped its script, since %s", s.loss)
 	}
 }
@@ -34,7 +35,7 @@ func TestTheTasksOfACompletedScriptAreLeftToSlurmIfItHasEndedTheJob(t *testing.T
 	s.stopTasks()
 	for range 2 {
 		answered := s.signalled
-		if (<-events)(); len(s.guards.orders) > 0 && (answered || watchdog.Now() < s.stopped.Add(watchdog.SlurmsTurn)) {
+		if (<-events)(); len(s.guards.orders) > 0 && (answered || watchdog.Now() < s.stopped.Add(watch.SlurmsTurn)) {
 			t.Fatalf("the guards were told %q", <-s.guards.orders)
 		} else if len(s.guards.orders) > 0 {
 			return // Slurm's answer was late.

@@ -8,12 +8,6 @@ import (
 	"tutti/internal/scheduling/watch"
 )
 
-// These are for pilots.
-const (
-	EndedBySlurm = watch.EndedBySlurm
-	SlurmsTurn   = watch.SlurmsTurn
-)
-
 // AwaitSignal implements watch.Kernel.
 func (w *watchdog) AwaitSignal(until core.Time) {
 	for Now() < until && len(glimpse()) > 0 && !w.wasTold() {

@@ -17,7 +17,6 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 )
 
@@ -114,9 +113,6 @@ func inSignalSet(pid int, set string, number syscall.Signal) bool {
 	_, _ = fmt.Sscanf(rest, "%x", &members) // The same.
 	return members>>(number-1)&1 == 1
 }
-
-// WarningDue is for pilots.
-var WarningDue = watch.WarningDue
 
 // deliver spares Tutti's own processes. So srun passes on no second copy, and the step goes on.
 func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {
