@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 // prologLimit is how long a prolog or an epilog may take, unless a site says otherwise.
@@ -202,13 +203,17 @@ func (h *history) stagesIn(run *use) bool {
 	return found
 }
 
-// owesEpilog excuses a simulated node that has failed since its last use, and so has forgotten it.
+// owesEpilog excuses a simulated node that has failed since its last use, and so has forgotten it. A machine with scripts forgets only with its disk.
 func (h *history) owesEpilog(s *nodeStory, node string, now float64) bool {
 	from := s.untidy.from
 	lost := func(o outage) bool {
 		return o.from >= from-blur && o.from <= now && o.harm&(nodeLost|unfit) == nodeLost && o.strikes(&record.Run{Cluster: s.untidy.cluster, Nodes: node})
 	}
-	return slices.ContainsFunc(s.epilogs, func(span [2]float64) bool { return span[0] < from && now < span[1] }) && !slices.ContainsFunc(h.faults, lost)
+	forgot := slices.ContainsFunc(h.faults, lost)
+	if h.Processes != nil {
+		forgot = h.struckBy(&program{nodes: []string{node}}, from, now, trace.Wipe, trace.Rollback)
+	}
+	return slices.ContainsFunc(s.epilogs, func(span [2]float64) bool { return span[0] < from && now < span[1] }) && !forgot
 }
 
 // choreOutages has a sickness excuse nothing until a prolog or an epilog fails for it. The node is then lost, from the prolog's beginning.
