@@ -281,7 +281,11 @@ func TestFenceCostsNoJobInAnOutage(t *testing.T) {
 	s.eventually("the thaw", func() bool { return len(s.ticksOf(1)) > len(frozen)+100 })
 	s.touch("end")
 	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	thawed := s.ticksOf(1)[len(frozen):]
-	ran := (frozen[len(frozen)-1].Sub(frozen[0]) + thawed[len(thawed)-1].Sub(thawed[0])).Seconds()
+	// A tick can read the clock before the freeze and be written after it, so the freeze is the longest gap.
+	all, freeze := s.ticksOf(1), time.Duration(0)
+	for i, tick := range all[1:] {
+		freeze = max(freeze, tick.Sub(all[i]))
+	}
+	ran := (all[len(all)-1].Sub(all[0]) - freeze).Seconds()
 	s.wantCharge(job, 2*ran, 2*(ran+8))
 }
