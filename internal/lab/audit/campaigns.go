@@ -83,7 +83,7 @@ func (h *history) checkRequeues(v *Verdict, j *job) {
 		}
 	}
 	for _, a := range j.attempts {
-		if a.has(record.Requeued) {
+		if a.has(record.Requeued) && !h.outdated(j, a) {
 			if asked--; asked < 0 || !j.recalled(a) {
 				v.blame(j, "was stopped to run again at %v, though nobody had asked for that", moment(a.firstEnd))
 			}

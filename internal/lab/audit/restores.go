@@ -96,3 +96,11 @@ func (h *history) disowned(run *record.Run) bool {
 			endOf(run) <= h.faults.deadline(f.At, lag, down|silent, []string{run.Cluster})
 	})
 }
+
+// outdated reports whether an attempt was under way from the loss of one of its schedulers until its restore, which then has to stop it.
+func (h *history) outdated(j *job, a *attempt) bool {
+	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		own := j.workflow && slices.Contains(j.parents(), f.Target) || slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Cluster == f.Target })
+		return f.Backup != nil && own && a.firstStart <= f.At+window+lag && f.At+f.For <= a.lastEnd
+	})
+}

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -237,8 +238,14 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		} else if run.End == nil {
 			return "is still running"
 		}
+		if problem := s.judgeRun(played, submit, run); problem != "" {
+			return problem
+		}
 		used := float64(len(expand(run.Nodes))) * (*run.End - run.Start)
 		smallest, largest := portions(played, run, submit)
+		if s.lacks(submit) && played.Site.FacilityOf(run.Cluster) != submit.Home {
+			smallest = 0 // Its host charges for it, and may have been heard too late.
+		}
 		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost && run.Start < s.releasedAt && played.Site.FacilityOf(run.Cluster) == submit.Home
 		forgotten = forgotten || s.taken-core.StartWindow.Seconds() <= *run.End && *run.End <= s.lost
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
@@ -262,13 +269,43 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		return "has neither finished nor been held"
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
-	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED &&
+	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED && !s.reportedAsEnded(submit, summary) &&
 		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort) && !s.doubtedAsGuest(played, submit, summary) && !doubtedForAService(played, submit, summary):
 		return "completed, as its clusters knew"
 	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < least-1 || summary.NodeSeconds > most+1):
 		return fmt.Sprintf("used from %.1f to %.1f node-seconds", least, most)
 	}
 	return ""
+}
+
+// judgeRun holds a run to the rule of a restore. One that began before it must stop, and none follows unless someone has asked for that.
+func (s *setback) judgeRun(played *record.Record, submit record.Submit, run record.Run) string {
+	own := submit.Job != 0 && core.GroupOf(submit.Job) == s.group
+	releases := func(u record.Update) bool {
+		return (u.ID == submit.ID || u.ID == submit.Array) && u.Held != nil && !*u.Held && u.Replied > s.back && u.Sent < run.Start
+	}
+	if own && submit.Replied < s.lost && run.Start > s.back+core.StartWindow.Seconds() && !slices.ContainsFunc(played.Updates, releases) {
+		return fmt.Sprintf("started at %.3f, and nobody had released it", run.Start)
+	}
+	calm := max(s.back, s.resumed)
+	for _, f := range played.Faults {
+		if f.At < *run.End {
+			calm = max(calm, f.At+f.For)
+		}
+	}
+	told, onIt := cmp.Or(run.Told, run.End), s.group != core.ParentGroup && run.Cluster == played.Site.Clusters[s.group-1].Name
+	if (own || onIt) && run.Start < s.lost && !submit.Pieces[*run.Piece].Service && *told > calm+oldRunsStopWithin {
+		return fmt.Sprintf("ran on until %.3f", *told)
+	}
+	return ""
+}
+
+// oldRunsStopWithin is in seconds, and counts from when no fault keeps a restored scheduler from their nodes.
+const oldRunsStopWithin = 10
+
+// reportedAsEnded reports whether a job is held apart with the word that it had exited with 0, or has been archived with it for want of its submission.
+func (s *setback) reportedAsEnded(submit record.Submit, job *tuttiv1.Summary) bool {
+	return strings.Contains(job.Reason, "had exited with 0") && (job.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || s.lacks(submit) && jobspec.IsLost(job))
 }
 
 // awaitsAdmin reports whether a job has asked to keep waiting in vain, or waits for one that is held, lost or waiting. That one is judged too.
@@ -360,12 +397,9 @@ func (s *setback) laterSays(id, state string) func(record.Query) bool {
 	return func(q record.Query) bool { return q.ID == id && q.State == state && q.Replied > s.back }
 }
 
-// failedAsLost reports whether a workflow which the backup lacks has failed for that. Only with alternatives or a partner's piece is it denied another start.
-func failedAsLost(submit record.Submit, job *tuttiv1.Summary) bool {
-	reason := job.Reason
-	partial := len(submit.Hosts) > 0 || slices.ContainsFunc(submit.Pieces, func(p trace.Piece) bool { return len(p.Or) > 0 })
-	return job.State == tuttiv1.State_STATE_FAILED &&
-		(reason == expired || strings.HasPrefix(reason, "its submission was lost") || partial && strings.Contains(reason, "it cannot run again, since its submission was lost"))
+// failedAsLost reports whether a job which the backup lacks has failed for that.
+func failedAsLost(job *tuttiv1.Summary) bool {
+	return job.State == tuttiv1.State_STATE_FAILED && (job.Reason == expired || jobspec.IsLost(job))
 }
 
 // heldAt returns when a job was held for a restore. The parent holds a workflow only once a restored cluster has disowned its piece.
@@ -383,7 +417,7 @@ func (s *setback) heldAt(played *record.Record, id, reason string) float64 {
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 	for i, submit := range played.Submits {
 		job, final := jobs[submit.ID], slices.IndexFunc(played.Finals, func(f record.Final) bool { return f.ID == submit.ID })
-		if s.lacks(submit) && (job == nil || failedAsLost(submit, job.Summary)) {
+		if s.lacks(submit) && (job == nil || failedAsLost(job.Summary)) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if reason := s.released[submit.ID]; reason != "" {
