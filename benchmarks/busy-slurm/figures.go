@@ -17,7 +17,11 @@ func (p *pair) add(q pair) {
 	p.coupled, p.uncoupled, p.count = p.coupled+q.coupled, p.uncoupled+q.uncoupled, p.count+q.count
 }
 
+// String gives the ratio, both means and the count.
 func (p pair) String() string {
+	if p.count == 0 {
+		return "-"
+	}
 	return fmt.Sprintf("%.2f (%.0f/%.0f s, %.0f)", p.coupled/p.uncoupled, p.coupled/p.count, p.uncoupled/p.count, p.count)
 }
 
@@ -126,10 +130,10 @@ func (f *figures) add(g figures) {
 
 func printFigures(name string, all []figures) error {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(out, "%s\tworkflows' wait\twide ones'\twhere pieces start at once\tordinary jobs'\tpoints lost\tat the gate\tlate\ttaken back\tcalls/s\t"+
+	fmt.Fprintf(out, "%s\tunstarted\tworkflows' wait\twide ones'\twhere pieces start at once\tordinary jobs'\tpoints lost\tat the gate\tlate\ttaken back\tcalls/s\t"+
 		"s before a hold\tin lost holds\tfor nodes\tto start\tfirst T's error\n", name)
 	row := func(title any, f figures) {
-		fmt.Fprintf(out, "%v\t%v\t%v\t%v\t%v\t%.1f\t%.1f\t%.0f\t%.0f\t%.1f\t", title, f.workflows, f.wide, f.atOnce, f.ordinary, f.pointsLost/f.runs, f.atGate/f.runs, f.late, f.broken, f.calls/f.runs)
+		fmt.Fprintf(out, "%v\t%.0f\t%v\t%v\t%v\t%v\t%.1f\t%.1f\t%.0f\t%.0f\t%.1f\t", title, f.workflows.count-f.started, f.workflows, f.wide, f.atOnce, f.ordinary, f.pointsLost/f.runs, f.atGate/f.runs, f.late, f.broken, f.calls/f.runs)
 		for _, seconds := range f.stages {
 			fmt.Fprintf(out, "%.0f\t", seconds/f.workflows.count)
 		}

@@ -31,7 +31,6 @@ var loads = map[string]load{
 	"short":  {nodes: 128, stretch: 1, minutes: 25},
 	"behind": {nodes: 128, stretch: 1, minutes: 25, ahead: 150},
 	"hours":  {nodes: 128, stretch: 15, minutes: 12},
-	"large":  {nodes: 6000, stretch: 15, minutes: 2},
 }
 
 const (

@@ -35,8 +35,8 @@ type groupClock struct {
 func (c groupClock) Now() core.Time                      { return c.sim.now.Add(c.ahead) }
 func (c groupClock) After(d time.Duration, event func()) { c.sim.at(c.sim.now.Add(d), event) }
 
-// Pilots returns what runs the pilots of a group's Slurm, with the clock for that Slurm.
-func (s *Sim) Pilots(group int, random *rand.Rand) *slurmsim.Pilots {
+// newPilots returns what runs the pilots of a group's Slurm, with the clock for that Slurm.
+func (s *Sim) newPilots(group int, random *rand.Rand) *slurmsim.Pilots {
 	f := s.facilities.Of(group)
 	return &slurmsim.Pilots{
 		Clock: groupClock{s, f.Ahead}, Random: random, Replicas: len(s.site.Replicas(group)),
@@ -64,7 +64,7 @@ func (s *Sim) startSlurms() {
 		}
 		// Each has dice of its own, so that it behaves alike with and without workflows.
 		dice := rand.New(rand.NewPCG(s.options.Seed, uint64(cluster.Group)))
-		pilots := s.Pilots(cluster.Group, dice)
+		pilots := s.newPilots(cluster.Group, dice)
 		c := slurmsim.New(slurmsim.Config{
 			Name: cluster.Name, Conf: conf, Clock: pilots.Clock, Seed: dice.Uint64(), NeverCrashes: true, Pilot: pilots.Program, GuardsGiveUp: pilots.GuardsGiveUp,
 		})
