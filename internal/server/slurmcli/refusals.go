@@ -15,11 +15,13 @@ import (
 // A failure is a command's complaint.
 type failure struct {
 	command, cause string
+	// aside is a plug-in's own message, if there is one. It is text for a person, and decides nothing.
+	aside string
 	// answered is set if the command ran, and ended by itself.
 	answered bool
 }
 
-func (f failure) Error() string { return f.command + ": " + f.cause }
+func (f failure) Error() string { return strings.TrimSuffix(f.command+": "+f.cause+": "+f.aside, ": ") }
 
 // isRefused reports whether sbatch has turned a job down, and not failed to have it judged.
 func isRefused(err error) bool {
@@ -48,8 +50,11 @@ func sorted(err error) error {
 	return err
 }
 
-// says reports whether there is an error, with any of some phrases.
+// says reports whether there is an error, with any of some phrases in Slurm's own words.
 func says(err error, phrases ...string) bool {
+	if f, ok := errors.AsType[failure](err); ok && f.aside != "" {
+		err = errors.New(f.cause)
+	}
 	return err != nil && slices.ContainsFunc(phrases, func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 

@@ -18,6 +18,8 @@ func TestEveryFailureOfSbatchIsARefusalButForTheControllersOwn(t *testing.T) {
 		failed + "Requested topology configuration is not available":                  "final",
 		"sbatch: error: ask the desk\n" + failed + "Unspecified error":                "veto",
 		"sbatch: error: ask the desk\n" + failed + "Node count specification invalid": "veto",
+		"sbatch: error: ask the desk, and try again\n" + failed + "Unspecified error": "veto",
+		"sbatch: error: Invalid account, see desk\n" + failed + "Unspecified error":   "veto",
 		failed + "Words of a later version":                                           "veto",
 		"sbatch: error: cli_filter plugin terminated with error":                      "veto",
 		failed + "Unable to contact slurm controller (connect failure)":               "fault",

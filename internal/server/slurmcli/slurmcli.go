@@ -121,16 +121,17 @@ func (c *Client) run(cmd command) (string, error) {
 		return string(output), nil
 	}
 	lines := strings.Split(strings.TrimSpace(complaint.String()), "\n")
-	cause := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: ")
+	cause, aside := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: "), ""
 	if limit := namedLimit.FindStringSubmatch(complaint.String()); limit != nil {
 		cause = passesLimit + limit[1]
 	} else if strings.HasPrefix(cause, submissionFailed) && len(lines) > 1 {
-		cause += ": " + strings.TrimPrefix(lines[len(lines)-2], cmd.name+": error: ")
+		aside = strings.TrimPrefix(lines[len(lines)-2], cmd.name+": error: ")
 	}
 	answered := ctx.Err() == nil && cause != "" && process.ProcessState != nil && process.ProcessState.Exited()
-	cause = fmt.Sprintf("%.300s", strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
-	return "", failure{cmd.name, cause, answered}
+	return "", failure{cmd.name, clipped(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error())), clipped(aside), answered}
 }
+
+func clipped(text string) string { return fmt.Sprintf("%.300s", strings.ToValidUTF8(text, "?")) }
 
 func (c *Client) ask(name string, args ...string) (string, error) {
 	return c.run(command{name: name, args: args})
