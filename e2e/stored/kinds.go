@@ -82,7 +82,8 @@ func (s *stage) playRetired() {
 func (s *stage) playKinds() {
 	// Without a script, the job would be known to have died with its agent.
 	me, mute := must(user.Current()).Username, on("mute")
-	mute[0].Script = &tuttiv1.Script{Text: "sleep 4", Dir: "/", Output: os.DevNull}
+	// No receipt can be written in this folder. One that was left on the machine would complete the job when the fixture is opened.
+	mute[0].Script = &tuttiv1.Script{Text: "sleep 4", Dir: "/proc", Output: os.DevNull}
 	unsettled := s.submit("running", &spec{Name: "unsettled", User: me, Limit: 5, NoRequeue: true, Pieces: mute})
 	s.signal(syscall.SIGKILL, func(p folder.Process) bool { return p.Name() == "elm-agent-3" })
 
