@@ -75,6 +75,8 @@ func TestATaskIsToldOfItsOwnStep(t *testing.T) {
 		`srun -n8 --ntasks-per-node=4 printenv SLURM_NTASKS_PER_NODE | uniq`:                                             "4",
 		`srun -J step printenv SLURM_JOB_NAME | uniq; srun printenv SLURM_JOB_NAME SLURM_CPUS_ON_NODE | sort -u`:         "step\n4\njob",
 		`srun -N1 -n1 -c2 printenv SLURM_CPUS_ON_NODE SLURM_TRES_PER_TASK; srun -N1 --exact printenv SLURM_CPUS_ON_NODE`: "2\ncpu=2\n1",
+		`for v in SLURM_CPUS_PER_TASK=2 SLURM_EXACT=1; do env $v srun -N1 -n1 printenv SLURM_CPUS_ON_NODE; done`:         "2\n1",
+		`srun -N1 -n1 --tres-per-task=cpu=2 printenv SLURM_CPUS_ON_NODE`:                                                 "2",
 	})
 }
 

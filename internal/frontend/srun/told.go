@@ -25,7 +25,7 @@ func (w *words) tell() {
 			w.Env = append(w.Env, "SLURM_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
 		}
 	}
-	w.Exact = slices.ContainsFunc([]string{"cpus-per-task", "exact", "exclusive"}, w.flags.Changed)
+	w.Exact = w.CPUsPerTask > 0 || w.inheritsExact || slices.ContainsFunc([]string{"exact", "exclusive"}, w.flags.Changed)
 	if slices.ContainsFunc([]string{"cpus-per-task", "gpus-per-task", "tres-per-task"}, w.flags.Changed) {
 		w.Env = append(w.Env, sbatch.PerTask(int64(w.CPUsPerTask), int64(w.GPUs.PerTask))...)
 	}

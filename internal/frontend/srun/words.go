@@ -31,6 +31,8 @@ type words struct {
 	refusal  error
 	// lifted has the options that a step refuses, and this line may have.
 	lifted []string
+	// inheritsExact is set if the environment asks for --exact.
+	inheritsExact bool
 }
 
 // A count is a flag for a number from 1.
@@ -189,6 +191,7 @@ func assignments(items []string) []string {
 func (w *words) inherit(env []string) error {
 	tasks, perNode := cmp.Or(jobenv.Count(env, "SLURM_NTASKS"), jobenv.Count(env, "SLURM_NPROCS")), jobenv.Count(env, "SLURM_NTASKS_PER_NODE")
 	w.CPUsPerTask = cmp.Or(w.CPUsPerTask, jobenv.Count(env, "SRUN_CPUS_PER_TASK"), jobenv.Count(env, "SLURM_CPUS_PER_TASK"))
+	w.inheritsExact = jobenv.Value(env, "SLURM_EXACT") != ""
 	narrowed := w.MaxNodes > 0 || len(w.Include) > 0 || len(w.Exclude) > 0 || w.Relative > 0
 	switch {
 	case w.PerNode > 0 || w.Tasks > 0:
