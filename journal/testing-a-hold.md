@@ -33,3 +33,15 @@ The cost is that a workflow cannot move while a test is open, and meanwhile lowe
 
 The fourth design is the switch `V2` in 8eb62c36, "Promise no start on Slurm before its reservation has passed backfill". It is the fastest, and we saw no harm to other jobs in the mean.
 A hold that keeps clear of a job's plan can delay it only once something else has changed. But users have that protection today, and a test demands it, so it stays. The next design of the bridge should weigh this again.
+
+## On real Slurm
+
+The three traces that had shown late starts were played once more, with the chosen design, on cores as busy as before.
+
+| Trace | Late starts, before and after | Mean wait, s | Mean time to a promise, s, after |
+| --- | --- | --- | --- |
+| 2 | 4, 0 | 94, 65 | 19 |
+| 3 | 3, 0 | 83, 78 | 22 |
+| 4, behind 150 more jobs | 15, 0 | 921, 870 | 412 |
+
+Three runs are too noisy to show the 8 s. `ranktest_test.go` has the rule, and the explorer now fails a seed whose promise is taken back for a higher job.
