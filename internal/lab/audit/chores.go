@@ -173,10 +173,18 @@ func (h *history) follow(s *nodeStory, node string, u *use) (wrong string) {
 		s.stage = u
 	} else if u.kind == prologUse && u.ok {
 		s.prolog = u
-	} else if u.kind != stageUse { // A stage-in that is stopped undoes no prolog.
+	} else if u.kind != stageUse && !h.replacesNodes(u) { // A stage-in that is stopped undoes no prolog.
 		s.prolog = nil
 	}
 	return wrong
+}
+
+// replacesNodes reports whether a use is a run that may take its node back, in place of another that it has lost.
+func (h *history) replacesNodes(u *use) bool {
+	j := h.byID[u.id]
+	return u.kind == runUse && j.described() && slices.ContainsFunc(j.submit.Pieces, func(p trace.Piece) bool {
+		return p.Cluster == u.cluster && p.OnNodeLoss == trace.Replace
+	})
 }
 
 // rejoins reports whether a node may have had to leave its job since its last use, which may be nil, and so comes back to it with a prolog.
