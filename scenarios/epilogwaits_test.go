@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -254,5 +255,61 @@ func TestNodesThatLeaveTwoPiecesInAStageInRejoinThem(t *testing.T) {
 	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a4", Resume: true})
 	r := s.finish(300)
 	r.wantNoFalseStart("w")
+	r.wantEpilogsApart("w")
+}
+
+// afterAnEarlyPiece has all of a wait from 35 s for w, which runs on on b.
+func afterAnEarlyPiece(t *testing.T, w *trace.Line) *stage {
+	line := prolog("a[1-8],b[1-8]", 5, 5)
+	line.Epilog = []float64{2, 2}
+	s := onShift(t, sim.Options{}, line)
+	s.send(1, job("lesson", "tom", 1, on("a", 8), on("b", 8)))
+	s.send(20, w)
+	s.send(35, &trace.Line{Cancel: "w", Piece: new(0)})
+	return s
+}
+
+func TestAnUrgentJobPreemptsAWorkflowForTheNodesThatWaitForIt(t *testing.T) {
+	s := afterAnEarlyPiece(t, preemptible("w", 10, on("a", 8), on("b", 1)))
+	s.send(60, hurried("u", on("a", 8)))
+	r := s.finish(4 * hour)
+	r.wantStart("u", 60, 120)
+	r.wantCompleted("u", "w")
+}
+
+func TestMoreTimeIsRefusedIfNodesThatWaitForTheirEpilogsArePromised(t *testing.T) {
+	for _, promised := range []bool{false, true} {
+		t.Run(fmt.Sprint("promised ", promised), func(t *testing.T) {
+			s := afterAnEarlyPiece(t, job("w", "ann", 300, on("a", 8), on("b", 1)))
+			if promised {
+				s.send(40, fixed(job("next", "bob", 10, on("a", 8), on("c", 1))))
+				s.wantAt(300, "next", tuttiv1.State_STATE_PROMISED)
+			}
+			s.RunUntil(300)
+			_, err := sim.Ask[*tuttiv1.UpdateResponse](s.Sim, 0, &tuttiv1.UpdateRequest{Id: s.Number("w"), Limit: new(hour)})
+			if promised != (err != nil) || promised && !strings.Contains(err.Error(), "wait to run its epilog") {
+				t.Errorf("more time was answered with %v", err)
+			}
+		})
+	}
+}
+
+func TestTheEpilogsOfAStartThatIsLostWithTheParentDoNotWaitForIt(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("lesson", "tom", 1, on("a", 4), on("b", 4)))
+	s.send(20, job("w", "ann", hour, on("a", 4), on("b", 1)))
+	s.send(22, fault(trace.Kill, parent, trace.AllReplicas, hour))
+	s.send(23, job("next", "bob", 10, on("a", 4)))
+	s.wantAt(22+30+2+5+10, "next", completed)
+}
+
+func TestAClusterThatIsDownKeepsNoNodeOfAnotherPastTheWorkflowsLimit(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("lesson", "tom", 1, on("a", 4), on("b", 4), on("c", 4)))
+	s.send(20, job("w", "ann", 100, on("a", 4), on("b", 1)))
+	s.send(40, fault(trace.Kill, "b", trace.AllReplicas, 1000))
+	s.send(41, job("next", "bob", 10, on("a", 4), on("c", 1)))
+	r := s.finish(1200)
+	r.wantStart("next", 125, 155)
 	r.wantEpilogsApart("w")
 }

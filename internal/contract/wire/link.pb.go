@@ -1068,6 +1068,9 @@ type Part struct {
 	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Longest is the longest limit of any of the workflow's pieces. It is set with a deadline, or if it is over the part's.
 	Longest int64 `protobuf:"varint,5400,opt,name=longest,proto3" json:"longest,omitempty"`
+	// StopsWithin is how soon the other clusters' stage-ins have surely stopped once this one has given up a hold without the parent.
+	// It is unset if the workflow has alternatives, and so may be running without this cluster.
+	StopsWithin *int64 `protobuf:"varint,5411,opt,name=stops_within,json=stopsWithin,proto3,oneof" json:"stops_within,omitempty"`
 	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
 	Home int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
 	// Fenced says that begin is when the last attempt has surely stopped. Word of its machine may lift that at any moment.
@@ -1277,6 +1280,13 @@ func (x *Part) GetDeadline() int64 {
 func (x *Part) GetLongest() int64 {
 	if x != nil {
 		return x.Longest
+	}
+	return 0
+}
+
+func (x *Part) GetStopsWithin() int64 {
+	if x != nil && x.StopsWithin != nil {
+		return *x.StopsWithin
 	}
 	return 0
 }
@@ -5475,7 +5485,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xe4\x05\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x9e\x06\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5505,9 +5515,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
 	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x19\n" +
-	"\alongest\x18\x98* \x01(\x03R\alongest\x12\x13\n" +
+	"\alongest\x18\x98* \x01(\x03R\alongest\x12'\n" +
+	"\fstops_within\x18\xa3* \x01(\x03H\x00R\vstopsWithin\x88\x01\x01\x12\x13\n" +
 	"\x04home\x18\xea\x05 \x01(\x05R\x04home\x12\x17\n" +
-	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fenced\"f\n" +
+	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fencedB\x0f\n" +
+	"\r_stops_within\"f\n" +
 	"\vSharedOrder\x12#\n" +
 	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
 	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\x12\x15\n" +
@@ -6072,6 +6084,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Lacks)(nil),
 		(*ToParent_EpilogDebts)(nil),
 	}
+	file_tutti_wire_link_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tutti_wire_link_proto_msgTypes[15].OneofWrappers = []any{}
 	file_tutti_wire_link_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}

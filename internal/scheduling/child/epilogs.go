@@ -3,10 +3,11 @@ package child
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/planner"
 )
 
 // epilogs is the fleet's EpilogHost. Only the parent knows whether a workflow runs on another cluster, so that is asked, as in wire.EpilogDebts.
@@ -34,9 +35,37 @@ func (e *epilogs) MayRunEpilogs(job uint64) (exitCode int32, may bool) {
 		return 0, false
 	}
 	if debt := e.debts[job]; debt != nil {
-		return debt.leave.GetExitCode(), debt.leave != nil
+		return debt.leave.GetExitCode(), debt.leave != nil || !e.link.Up() && e.hasStoppedEverywhere(job)
 	}
 	return 0, core.GroupOf(job) != core.ParentGroup
+}
+
+// hasStoppedEverywhere tells that without the parent, if it can. A workflow that cannot do without this cluster goes on only for so long if a piece here has never started.
+func (e *epilogs) hasStoppedEverywhere(job uint64) bool {
+	var last *hold
+	for id, h := range e.book.holds { //nolint:gocritic // it takes the greatest
+		if id.Job == job && (last == nil || id.Number > last.id.Number) {
+			last = h
+		}
+	}
+	if last == nil || last.Row.Phase != ended {
+		return false
+	}
+	part := last.Row.Part
+	if part.StopsWithin == nil {
+		return planner.IsGuest(part)
+	}
+	wait := time.Duration(part.GetStopsWithin())
+	if last.runs != nil {
+		if !last.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() == wire.Outcome_OUTCOME_NOT_STARTED }) {
+			return false
+		}
+		wait = max(wait, core.ArmAhead+core.StartWindow+core.LeaseStep+max(core.KillGrace, time.Duration(part.Grace))) // The partners have only their first leases.
+	}
+	if last.seenEnded == 0 {
+		last.seenEnded = e.env.Now()
+	}
+	return e.env.Now() >= last.seenEnded.Add(wait)
 }
 
 // OwesEpilogs implements fleet.EpilogHost.
@@ -101,38 +130,4 @@ func (e *epilogs) tell() {
 	clear(e.untold)
 	e.toldAll = e.toldAll || m.Complete
 	e.link.Send(&wire.ToParent{Body: &wire.ToParent_EpilogDebts{EpilogDebts: m}})
-}
-
-// plannedEnds returns, by job, when the plan has back the nodes that wait for those which are under way here.
-func (c *Child) plannedEnds(nodes []fleet.TidyingNode) map[uint64]core.Time {
-	jobs := map[uint64]core.Time{}
-	for _, n := range nodes {
-		if n.Awaits != 0 {
-			jobs[n.Awaits] = 0
-		}
-	}
-	if len(jobs) == 0 {
-		return nil
-	}
-	note := func(job uint64, until core.Time) {
-		if was, wanted := jobs[job]; wanted {
-			jobs[job] = max(was, until)
-		}
-	}
-	for id, h := range c.book.holds { //nolint:gocritic // it takes the greatest
-		if h.Row.Committed != nil && h.Row.Phase != placed && h.Row.Phase != abandoned && (h.Row.Phase != ended || h.completed()) {
-			note(id.Job, core.Time(h.Committed().Until).Add(h.roomBeyond()))
-		}
-	}
-	for job := range jobs { //nolint:gocritic // each is found by itself
-		if j := c.jobs.get(job); j != nil {
-			note(job, core.Time(max(j.row.Until, j.row.Fence, j.row.Preparation.GetUntil())))
-		}
-	}
-	return jobs
-}
-
-// completed reports whether all of a hold's pieces have, so that the others may run on.
-func (h *hold) completed() bool {
-	return h.runs != nil && !h.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED })
 }

@@ -16,7 +16,11 @@ import (
 // evictor is the child as a planner.Evictor.
 type evictor struct{ *Child }
 
-func (c evictor) Preemptible() []uint64 { return slices.Sorted(maps.Keys(c.occupancy.preemptible)) }
+func (c evictor) Preemptible() []uint64 {
+	jobs := slices.AppendSeq(slices.Collect(maps.Keys(c.occupancy.preemptible)), maps.Keys(c.preparer.waiting))
+	slices.Sort(jobs)
+	return slices.Compact(jobs)
+}
 
 func (c evictor) Staging() (jobs []uint64) {
 	for _, p := range c.preparer.open { //nolint:gocritic // into a set
@@ -37,7 +41,7 @@ func (c evictor) VictimsOf(job uint64, now int64) (victims []planner.Victim) {
 			v.Work, v.GoodUntil = o.work(o.run.AllNodes()), min(v.GoodUntil, last)
 		}
 	}
-	if v.Spans != nil {
+	if c.addWaiting(&v, job, now); v.Spans != nil {
 		v.Loss = v.Work.LostAt(now)
 		victims = append(victims, v)
 	}
@@ -120,13 +124,14 @@ func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victi
 				if far := o.run.FarNodes(); far > 0 {
 					c.book.countEmptied(0, float64(far)*o.forfeit(c.env.Now()), payer)
 				}
-				victim.Row.Payer = payer
+				victim.Row.Payer, victim.preemptedAt = payer, c.env.Now()
 				c.book.save(victim)
 			}
 			h.Row.Emptied += o.nodes
 			c.fleet.Preempt(o.run, fmt.Sprint("for job ", part.Job))
 			c.occupancy.followPreemptible(o)
 		}
+		h.Row.Emptied += c.preemptWaiting(v.Job(), payer)
 	}
 	h.Row.Committed.Take, h.Row.Committed.Cleared = take, true
 	c.planner.LayCleared(room)

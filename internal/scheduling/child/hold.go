@@ -59,6 +59,8 @@ type hold struct {
 	unreported bool
 	// lingers is as in its reports.
 	lingers bool
+	// seenEnded is when this leader first found its epilogs waiting for the parent, and preemptedAt when it had it stopped for their nodes.
+	seenEnded, preemptedAt core.Time
 	// placeSettled is set once it has been decided whether the part waits again.
 	placeSettled bool
 	// presumed is set if, until then, it waits in case a machine has been lost.

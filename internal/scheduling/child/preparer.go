@@ -26,8 +26,11 @@ type preparer struct {
 	// stirred lists those that are due for a review, and short those that lack nodes.
 	stirred, short []*preparation
 	tidying        []planner.Span
-	tidyTimer      timers.Timer
-	tidyDue        bool
+	// waiting has, by job, those of them that an urgent job may have. Their spans are apart.
+	waiting      map[uint64]*waitingVictim
+	waitingSpans []planner.Span
+	tidyTimer    timers.Timer
+	tidyDue      bool
 	// heardAll is set once the agents have had time to tell this leader of their programs.
 	heardAll bool
 }
@@ -396,8 +399,17 @@ func (r *preparer) backBy(p *preparation) core.Time {
 func (r *preparer) countTidying() {
 	now, next, byEnd := r.env.Now(), core.Never, map[core.Time][]int32{}
 	tidying := r.fleet.Tidying()
-	planned := r.plannedEnds(tidying)
+	planned, preemptible := r.plannedEnds(tidying)
+	victims := map[uint64]*waitingVictim{}
 	for _, n := range tidying {
+		if h, end := preemptible[n.Awaits], planned[n.Awaits]; h != nil && !n.InProlog && end > now {
+			if victims[n.Awaits] == nil {
+				victims[n.Awaits] = &waitingVictim{h, planner.Span{Job: n.Awaits, Until: int64(end), Take: make([]int32, r.calendar.count())}}
+			}
+			victims[n.Awaits].span.Take[n.Lot]++
+			next = min(next, end)
+			continue
+		}
 		kind := r.times.kind(n.Class)
 		takes := time.Duration(kind.Tail) + core.ArmAhead
 		if n.InProlog {
@@ -416,6 +428,7 @@ func (r *preparer) countTidying() {
 		spans = append(spans, planner.Span{Until: int64(end), Take: byEnd[end]})
 	}
 	r.occupancy.setAside(&r.tidying, spans, false)
+	r.countWaiting(victims)
 	if r.tidyDue = false; next != core.Never {
 		r.timers.Set(&r.tidyTimer, next, func() { r.tidyDue = true })
 	}
@@ -427,7 +440,7 @@ func (r *preparer) inOrder() []*preparation {
 
 // recount follows the occupancy's.
 func (r *preparer) recount() {
-	r.tidying, r.tidyDue = nil, true
+	r.tidying, r.waiting, r.waitingSpans, r.tidyDue = nil, nil, nil, true
 	for _, p := range r.inOrder() {
 		p.spans = nil
 		r.count(p)
@@ -446,6 +459,7 @@ func (r *preparer) spans() (spans []planner.Span) {
 		add(p.spans)
 	}
 	add(r.tidying)
+	add(r.waitingSpans)
 	return spans
 }
 

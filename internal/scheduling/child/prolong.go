@@ -90,7 +90,11 @@ func (c *Child) whyNotLonger(o *occupant, more time.Duration) string {
 			return "it would run into a maintenance window" + fits(w.from()-int64(o.until))
 		}
 	}
-	if stay := c.planner.MayProlong(o.run.ID.Job, o.take, int64(o.until), min(until, c.planner.CapNeededAt(o.owner, o.capNodes, int64(o.until)))); stay < until {
+	take := c.waitingFor(o.run.ID.Job)
+	for lot, n := range o.take {
+		take[lot] += n
+	}
+	if stay := c.planner.MayProlong(o.run.ID.Job, take, int64(o.until), min(until, c.planner.CapNeededAt(o.owner, o.capNodes, int64(o.until)))); stay < until {
 		return "its nodes are needed for a promised start, a booking or a maintenance window" + fits(stay-int64(o.until))
 	}
 	return ""
@@ -123,7 +127,7 @@ func (b *book) prolongRun(o *occupant, limit time.Duration) {
 // Prolong keeps room for what is wanted on all of a hold's pieces or on none, and passes on a limit that has been decided.
 func (b *book) Prolong(m *wire.Prolong) {
 	h := b.find(m.Job, m.Attempt)
-	if h == nil || h.Row.Phase != going && h.Row.Phase != spent {
+	if h == nil || h.Row.Phase != going && h.Row.Phase != spent && (h.Row.Phase != ended || h.runs == nil) {
 		return
 	}
 	var running []*occupant
@@ -149,6 +153,12 @@ func (b *book) Prolong(m *wire.Prolong) {
 		}
 		b.occupancy.shift(o, more)
 	}
+	if running == nil && room.Wanted > kept {
+		if room.Refusal = b.preparer.whyNotWaitLonger(h, more); room.Refusal != "" {
+			room.Wanted = kept
+		}
+	}
+	b.preparer.tidyDue = true
 	if limit > row.Part.Limit {
 		row.Part = proto.CloneOf(row.Part)
 		row.Part.Limit = limit

@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays allow_epilogs:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span reservation:stays evicts`,
+		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span stops_within:stays reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,

@@ -26,6 +26,9 @@ const epilogPoll = time.Second
 // longestFence is how much longer than the node timeout a piece can go on with no word from its scheduler, on any kind of cluster.
 const longestFence = 13 * time.Minute
 
+// leastFence is for how long a piece that has started surely goes on unfrozen with no word from its scheduler.
+const leastFence = 10 * time.Minute
+
 // An epilogDebt is what the clusters owe one workflow, or a partner's guest.
 type epilogDebt struct {
 	row *rows.ParentEpilogs
@@ -33,7 +36,9 @@ type epilogDebt struct {
 	asked map[int32]uint64
 	// stoppedBy is when the attempt that this leader has seen stopping has surely done so, or zero.
 	stoppedBy core.Time
-	timer     timers.Timer
+	// overBy is its workflow's, as last seen.
+	overBy core.Time
+	timer  timers.Timer
 }
 
 func (g *registry) debtOf(job uint64) *epilogDebt {
@@ -161,7 +166,13 @@ func (g *registry) betweenAttempts(job uint64) bool {
 // rests reports whether nothing of a job can be running on any cluster. If something can, it returns when that may end with no news.
 func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	job, poll := d.row.Job, r.env.Now().Add(epilogPoll)
-	switch w, dying := r.live[job], r.dying[job]; {
+	w, dying := r.live[job], r.dying[job]
+	if w != nil {
+		d.overBy = w.overBy()
+	}
+	switch {
+	case d.overBy != 0 && r.env.Now() >= d.overBy && (w != nil || dying != nil && len(dying.Groups) > 0):
+		rests = true
 	case w != nil && w.row.Stage == rows.ParentProgress_STAGE_STOPPING, dying != nil && len(dying.Groups) > 0:
 		// It may wait for ever for the word of a machine, but its leases and fences are no longer renewed.
 		if d.stoppedBy == 0 {
@@ -181,7 +192,40 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	if rests {
 		return true, core.Never
 	}
+	if d.overBy > r.env.Now() {
+		until = min(until, d.overBy)
+	}
 	return false, until
+}
+
+// overBy returns when the time limit has surely ended all of an attempt that has had go, though some of it is out of touch, or else zero.
+// A piece that is silent for long is frozen, and may make that time up afterwards, so its limit proves nothing.
+func (w *workflow) overBy() core.Time {
+	if !w.begun() {
+		return 0
+	}
+	limit := core.DurationOf(jobspec.LongestLimit(w.spec)) + max(core.KillGrace, jobspec.GraceOf(w.spec))
+	over := w.start().Add(core.StartWindow + limit + limit/100)
+	for _, pt := range w.parts {
+		since := core.Never
+		if pt.report == nil {
+			since = w.start()
+		} else if !pt.link.open && !pt.ended() {
+			since = pt.link.closedAt
+		}
+		for _, run := range pt.report.GetPieces() {
+			if run.Silence != nil {
+				since = min(since, core.Time(run.Silence.Since))
+			}
+			if run.Frozen != 0 || run.Ended == 0 && since == core.Never {
+				return 0 // Its cluster will say when it has ended.
+			}
+		}
+		if since < over.Add(-leastFence) {
+			return 0
+		}
+	}
+	return over
 }
 
 // longestStop allows each of a workflow's pieces its grace, one after another.

@@ -93,7 +93,7 @@ func (p *Parent) decideLimit(w *workflow, limit float64, by string, stopped, lat
 	var silent *part
 	for _, pt := range w.parts {
 		switch room := pt.report.GetRoom(); {
-		case pt.ended():
+		case p.hasLeft(w, pt):
 		case room.GetId() != w.wanted.Id:
 			silent = pt
 		case room.Refusal != "":
@@ -124,6 +124,12 @@ func (p *Parent) want(w *workflow, room *wire.Room) {
 	}
 }
 
+// hasLeft reports whether a part has ended, and none of its nodes waits to run an epilog.
+func (g *registry) hasLeft(w *workflow, pt *part) bool {
+	d := g.epilogs[w.id]
+	return pt.ended() && (d == nil || !slices.Contains(d.row.Groups, pt.link.number()))
+}
+
 // enforces reports whether every piece that runs is known to have a limit that has been decided.
 func (w *workflow) enforces(limit time.Duration) bool {
 	return w.every(func(pt *part) bool {
@@ -138,7 +144,7 @@ func (w *workflow) enforces(limit time.Duration) bool {
 func (r *runner) sendRoom(w *workflow) {
 	differs := func(pt *part) bool {
 		had := pt.report.GetRoom()
-		return (had.GetId() != w.wanted.GetId() || had != nil && had.Limit != int64(w.limit())) && pt.link.open && !pt.ended()
+		return (had.GetId() != w.wanted.GetId() || had != nil && had.Limit != int64(w.limit())) && pt.link.open && !r.hasLeft(w, pt)
 	}
 	if !slices.ContainsFunc(w.parts, differs) || !r.reached(w, w.nextRoom) {
 		return

@@ -34,6 +34,8 @@ func (r *runner) stepRunning(w *workflow) {
 		r.stop(w, v)
 	case w.every((*part).ended):
 		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
+	case w.preemptedPiece() >= 0:
+		r.stop(w, verdict{piece: w.preemptedPiece(), run: runs[w.preemptedPiece()], outcome: wire.Outcome_OUTCOME_PREEMPTED})
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
 		r.sendGo(w)
 	case r.scriptCompleted(w, runs):

@@ -50,3 +50,13 @@ func (w *workflow) payer() (payer *wire.Payer) {
 	}
 	return payer
 }
+
+// preemptedPiece returns one that has completed, and whose nodes are wanted for an urgent job while they wait to run their epilogs, or -1.
+func (w *workflow) preemptedPiece() int {
+	for _, pt := range w.parts {
+		if pt.ended() && pt.report.Payer != nil {
+			return pt.pieces[0]
+		}
+	}
+	return -1
+}

@@ -158,6 +158,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		parts[i].wire.Pieces = append(parts[i].wire.Pieces, jobspec.WithoutScript(piece))
 	}
 	for _, pt := range parts {
+		pt.wire.StopsWithin = stopsWithin(spec)
 		if longest := int64(core.DurationOf(jobspec.LongestLimit(spec))); spec.Deadline != 0 || longest > pt.wire.Limit {
 			pt.wire.Longest = longest
 		}
@@ -166,6 +167,17 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		}
 	}
 	return parts
+}
+
+// stopsWithin returns that of a workflow's parts.
+func stopsWithin(spec *tuttiv1.JobSpec) *int64 {
+	switch {
+	case slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return len(piece.GetOr()) > 0 }):
+		return nil
+	case slices.ContainsFunc(spec.Pieces, stagesIn):
+		return new(int64(core.LinkLease + lingerPatience))
+	}
+	return new(int64(0))
 }
 
 func (g *registry) save(w *workflow) {
