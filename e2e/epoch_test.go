@@ -88,3 +88,32 @@ func TestTheKeyOfAJobThatARestoredClusterLacksMakesNoSecondJob(t *testing.T) {
 	}
 	s.wantLogs(id, 1, "began saved")
 }
+
+func TestAScriptThatExitsWithZeroInARestoresGraceIsHeldThoughItWasReleased(t *testing.T) {
+	const finishes = `trap 'echo > told$TUTTI_JOB_ID; until [ -e released ]; do sleep 0.1; done; exit 0' TERM; echo began >> log$TUTTI_JOB_ID-$TUTTI_PIECE; sleep 999 & wait`
+	for group, scripts := range map[string][]string{"ash": {finishes}, "parent": {finishes, finishes}} {
+		t.Run(group, func(t *testing.T) {
+			sh, s := newOperatedSite(t, smallSite)
+			ids := []uint64{s.startSaving(s.spec(1, time.Hour, scripts...))}
+			later := s.spec(1, time.Hour, scripts...)
+			later.Held, later.Grace = true, new(120.0)
+			ids = append(ids, s.submit(later).Id)
+			sh.run(0, "backup", "site.zip")
+			sh.run(0, "release", fmt.Sprint(ids[1]))
+			s.read(fmt.Sprint("log", ids[1], "-0"))
+			time.Sleep(2 * time.Second) // The leases grow.
+			s.loseDisks(group)
+			sh.run(0, "restore", "--group", group, "site.zip")
+			sh.run(0, "up")
+			for _, id := range ids {
+				s.read(fmt.Sprint("told", id))
+				sh.run(0, "release", fmt.Sprint(id))
+			}
+			s.touch("released")
+			for _, id := range ids {
+				s.await(id, "its hold", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "had exited with 0") })
+				s.wantLogs(id, len(scripts), "began")
+			}
+		})
+	}
+}

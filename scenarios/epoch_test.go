@@ -235,6 +235,9 @@ func TestARestoredClusterGivesAwayNoNodeUntilEveryMachineIsAccountedFor(t *testi
 			if warnings := fmt.Sprint(s.status("a").Warnings); !strings.Contains(warnings, "starts nothing until") {
 				t.Errorf("it warns only of %s", warnings)
 			}
+			if class := s.status("a").Classes[0]; class.Down != 1 {
+				t.Errorf("only a1 is down, and it says %v", class)
+			}
 			if job := ask[*tuttiv1.GetResponse](s, "a", &tuttiv1.GetRequest{Id: id}).Job.Summary; job.Start != 0 {
 				t.Errorf("it is given a start: %v", job)
 			}

@@ -66,6 +66,23 @@ func TestADependencyThatWasReplacedAfterTheBackupCancelsNoRunningJob(t *testing.
 	s.silence(trace.Isolate, s.nodeOf("mended", 0), 20)
 	s.RunUntil(70)
 	s.release("mended")
+	s.wantFate("mended", pending, "tutti after")
+	s.update("mended", &tuttiv1.UpdateRequest{After: &tuttiv1.Dependencies{}})
 	s.wantAt(75, "mended", running)
 	s.wantFate("doomed", tuttiv1.State_STATE_CANCELLED, "it needed")
+}
+
+func TestADependentThatARestoreStopsWaitsForItsJobToRunAgain(t *testing.T) {
+	s := machines(t)
+	s.send(1, job("first", "ann", 30, on("a", 1)))
+	s.send(2, gated(saving("next", hour, on("a", 1)), trace.Gates{AfterOK: []string{"first"}}))
+	s.restore("a", 10, 60, 65)
+	s.RunUntil(70) // The dependent is in its grace, and has yet to be reported.
+	s.release("first")
+	s.release("next")
+	s.RunUntil(95)
+	s.wantHeld("first", heldApart)
+	s.release("first")
+	s.wantAt(100, "first", running)
+	s.wantAt(100, "next", pending)
 }

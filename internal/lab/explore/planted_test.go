@@ -54,7 +54,7 @@ var bugs = []bug{
 	{"restores: later workflows are not looked for", "scheduling/parent/lost.go", "return p.search != nil && p.counter.RestoredAlone &&", "return p.search != nil && false &&"},
 	{"restores: the first cluster to answer decides", "scheduling/parent/lost.go", "s, more := p.search, p.mayFindLost()", "s, more := p.search, false"},
 	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "return l.state.RestoredAlone,", "return false,"},
-	{"restores: a forgotten piece runs on alone", "scheduling/fleet/epoch.go", "f.sendKill(p, id, wire.Outcome_OUTCOME_REQUEUED)", ""},
+	{"restores: a forgotten piece runs on alone", "scheduling/fleet/epoch.go", "&wire.KillShare{Share: id, Outcome", "&wire.KillShare{Share: 0, Outcome"},
 	{"reserved: any job borrows", "scheduling/child/job.go", "j.Borrows = lobby.Preemptible(spec, row.Ticket) && ", "j.Borrows = "},
 	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "for _, s := range list[index].slots {", "line = p.blankLine()\nfor _, s := range list[index].slots {\ns.release(line)"},
 	{"reserved: a job fails before its deadline is lost", "scheduling/lobby/deadline.go", "jobspec.LastStart(spec)+1,", "jobspec.LastStart(spec).Add(-20*time.Second),"},

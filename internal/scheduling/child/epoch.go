@@ -150,7 +150,7 @@ func (c *Child) reportOldStart(row *rows.ChildJob, old fleet.OldStart) {
 			row.Attempt = attempt + 1
 		})
 	}
-	c.lobby.HearOldStart(old.Job, attempt, jobspec.OldStartReport(old.Run), jobspec.CameToItsEnd(old.Run))
+	c.lobby.HearOldStart(old.Job, attempt, jobspec.OldStartReport(old.Run), jobspec.MayBeDone(old.Run))
 }
 
 // chargeOld adds a start to its owner's fair-share, and returns its node-seconds.
@@ -185,9 +185,9 @@ func (c *Child) archiveLost(old fleet.OldStart) {
 	}
 }
 
-// reportOldPiece tells the parent of a piece that came to its own end, until that has been acknowledged. It takes any other for stopped.
+// reportOldPiece tells the parent of a piece that may be done, until that has been acknowledged. It takes any other for stopped.
 func (c *Child) reportOldPiece(old fleet.OldStart) {
-	if jobspec.CameToItsEnd(old.Run) && c.state.RestoredAlone {
+	if jobspec.MayBeDone(old.Run) && c.state.RestoredAlone {
 		piece := &wire.OldPiece{Job: old.Job, Attempt: old.Label.Attempt, Report: jobspec.OldStartReport(old.Run)}
 		c.state.OldPieces = append(c.state.OldPieces, piece)
 		c.env.Put(CounterKey, c.state)

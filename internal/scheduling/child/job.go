@@ -156,10 +156,10 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	case v.Fate == jobspec.Fails && !row.Restored:
 		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, v.Why)
 	default:
-		restored := row.Restored
-		if c.requeue(j, status); restored && v.Exited != 0 {
-			c.lobby.Follow(j.ID, v)
+		if row.Restored && v.Exited != 0 {
+			c.lobby.HearOldStart(j.ID, row.Attempt, jobspec.OldStartReport(status), true)
 		}
+		c.requeue(j, status)
 		return
 	}
 	row.Run = status
@@ -201,9 +201,12 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		row.History = withAttempt(row.History, status)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
-	if lobby.Recalled(row.Ticket, row.Attempt) {
+	switch {
+	case lobby.Recalled(row.Ticket, row.Attempt):
 		c.note(j, "requeued: "+lobby.WhyRecalled(row.Ticket))
-	} else {
+	case row.Restored:
+		c.note(j, "requeued: it began before a restore")
+	default:
 		c.note(j, "requeued: "+lossOf(status))
 	}
 	jobspec.DateRequeue(row.History, status)

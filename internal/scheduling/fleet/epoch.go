@@ -180,6 +180,7 @@ func (f *Fleet) describeOld(p *peer, label *wire.StartLabel, end *wire.ShareStat
 	run := &wire.RunStatus{
 		Nodes: label.Nodes, Portion: label.Portion, Started: int64(ended) - max(0, end.Ended-end.Started), Ended: int64(ended),
 		Outcome: end.Outcome, ExitCode: end.ExitCode, Wish: end.Wish, Output: end.Output, Error: end.Error,
+		ExitedWithZero: end.Output != "" && zeroInGrace(end), // Only a script has an output file.
 	}
 	run.NodeSeconds = new(jobspec.Machines(jobspec.CountNodes(run), run) * ranFor(end).Seconds())
 	return run
@@ -212,7 +213,8 @@ func (f *Fleet) stopOld(p *peer, id uint64) {
 		if s := f.shareOn(p, id); s != nil && s.run.decided() {
 			f.sendStop(s)
 		} else {
-			f.sendKill(p, id, wire.Outcome_OUTCOME_REQUEUED)
+			// Nobody will say when a piece that others need is needed no more, so that goes on for most of its grace.
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: id, Outcome: wire.Outcome_OUTCOME_REQUEUED, Deferred: true}}})
 		}
 	case f.epoch.allHeard:
 		f.epoch.stirred = f.env.Now()

@@ -77,9 +77,10 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	f.save(r)
 }
 
-// zeroInGrace reports whether a script that was told to make way exited with 0. It may have finished, or only saved.
+// zeroInGrace reports whether a script that was told to stop for another run exited with 0. It may have finished, or only saved.
 func zeroInGrace(state *wire.ShareState) bool {
-	return state.Outcome == wire.Outcome_OUTCOME_PREEMPTED && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
+	told := state.Outcome == wire.Outcome_OUTCOME_PREEMPTED || state.Outcome == wire.Outcome_OUTCOME_REQUEUED && state.Killed
+	return told && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
 }
 
 // saysMore reports whether one share's own end should stand for its run's, in place of another.

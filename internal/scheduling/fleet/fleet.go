@@ -227,16 +227,16 @@ func (f *Fleet) Down() []int32 {
 	return down
 }
 
-// Strays returns, for each class, those of the Down nodes that are up, and run a job which this scheduler does not know of.
+// Strays returns, for each class, those of the Down nodes that are up, and run a job which this scheduler does not know of, or may while it is closed.
 func (f *Fleet) Strays() []int32 {
 	counts := make([]int32, len(f.taken))
 	for i := range f.agents {
-		if len(f.agents[i].strays) == 0 {
+		if len(f.agents[i].strays) == 0 && !f.pool.closed {
 			continue
 		}
 		for _, node := range f.cluster.Agents[i].Nodes {
 			use, state, n := &f.pool.nodes[node], f.State(node), f.cluster.Nodes[node]
-			if use.stray && use.share == nil && use.drained == "" && !state.Down && !state.Unknown && !n.Removed {
+			if (use.stray || f.pool.closed && use.step == idle) && use.share == nil && use.drained == "" && !state.Down && !state.Unknown && !n.Removed {
 				counts[n.Class]++
 			}
 		}

@@ -22,6 +22,11 @@ func CameToItsEnd(run *wire.RunStatus) bool {
 	return run != nil && MayHaveRun(run) && !Lost(run.Outcome) && run.Wish == wire.Wish_WISH_UNSPECIFIED
 }
 
+// MayBeDone is also true of a run whose script exited with 0 in its grace. That may have finished, or only saved.
+func MayBeDone(run *wire.RunStatus) bool {
+	return CameToItsEnd(run) || ExitedWithZero(run) && run.Wish == wire.Wish_WISH_UNSPECIFIED
+}
+
 // CountNodes counts a run's.
 func CountNodes(run *wire.RunStatus) int32 {
 	names, _ := hostlist.Expand(run.GetNodes()) // A list that cannot be read has none.
@@ -32,7 +37,9 @@ func CountNodes(run *wire.RunStatus) int32 {
 func OldStartReport(run *wire.RunStatus) string {
 	end := "was stopped"
 	switch {
+	case !MayBeDone(run):
 	case !CameToItsEnd(run):
+		end = "had exited with 0 as it was being stopped"
 	case run.Outcome == wire.Outcome_OUTCOME_CANCELLED:
 		end = "had been cancelled"
 	case run.Outcome == wire.Outcome_OUTCOME_TIMEOUT:

@@ -42,7 +42,7 @@ func (l *Lobby) hearOfMet(m *wire.JobNews_Naming) {
 	from := int(m.From)
 	if m.Answered {
 		l.inquest.silent = slices.DeleteFunc(l.inquest.silent, func(group int) bool { return group == from })
-		l.noteMet(m.Met)
+		l.noteMet(m.Met, false)
 		return
 	}
 	l.host.Tell(l.toward(from), &wire.JobNews{Naming: &wire.JobNews_Naming{From: m.To, To: m.From, Restored: true, Answered: true, Met: l.metOn(from)}})
@@ -53,7 +53,7 @@ func (l *Lobby) metOn(group int) (met []*tuttiv1.Dependency) {
 	seen := map[bygone]bool{}
 	add := func(after ...*tuttiv1.Dependency) {
 		for _, d := range after {
-			if gone := (bygone{d.Job, d.Kind}); d.Job != 0 && core.GroupOf(d.Job) == group && !seen[gone] {
+			if gone := (bygone{id: d.Job, kind: d.Kind}); d.Job != 0 && core.GroupOf(d.Job) == group && !seen[gone] {
 				met, seen[gone] = append(met, &tuttiv1.Dependency{Job: d.Job, Kind: d.Kind}), true
 			}
 		}

@@ -22,6 +22,8 @@ type bygones struct {
 type bygone struct {
 	id   uint64
 	kind tuttiv1.Dependency_Kind
+	// news says that nobody can have known of that in releasing it.
+	news bool
 }
 
 // proves reports whether that shows one of its own dependencies to have been met. It may have been cancelled while it waited.
@@ -30,9 +32,9 @@ func (b bygone) proves(d *tuttiv1.Dependency) bool {
 		b.kind == tuttiv1.Dependency_KIND_SINGLETON && d.Kind == b.kind
 }
 
-func (l *Lobby) noteMet(after []*tuttiv1.Dependency) {
+func (l *Lobby) noteMet(after []*tuttiv1.Dependency, news bool) {
 	for _, d := range after {
-		l.noteBygone(bygone{d.Job, d.Kind})
+		l.noteBygone(bygone{d.Job, d.Kind, news})
 	}
 }
 
@@ -64,19 +66,20 @@ func (l *Lobby) setBygonesApart() {
 func (l *Lobby) setBygoneApart(gone bygone) {
 	id := gone.id
 	noteProven := func(after []*tuttiv1.Dependency) {
-		l.noteMet(slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool { return !gone.proves(d) }))
+		l.noteMet(slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool { return !gone.proves(d) }), gone.news)
 	}
 	if a := l.arrays[id]; a != nil {
 		noteProven(a.row.After)
 		for place := range int(a.row.Tasks) {
-			l.noteBygone(bygone{jobspec.TaskID(id, place), gone.kind})
+			l.noteBygone(bygone{jobspec.TaskID(id, place), gone.kind, gone.news})
 		}
 	} else if job, ok := l.changeable(id); ok {
 		noteProven(job.Ticket.GetAfter())
-		if job.Ticket.GetRestored() == heldAfterRestore {
-			t := revised(job.Ticket)
-			SetApart(t, "a job that waited for it shows that it has ended since the backup that was restored")
-			l.host.SetTicket(id, t)
+		released := job.Ticket.GetRestored() == 0 && job.Ticket.GetUnseen() != 0 && !job.runsAgain()
+		if job.Ticket.GetRestored() == heldAfterRestore || released && gone.news {
+			job.Ticket = revised(job.Ticket)
+			job.holdApart("a job that waited for it shows that it has ended since the backup that was restored")
+			l.saveTries(id, job.Ticket)
 		}
 	}
 }

@@ -211,7 +211,7 @@ func (p *Parent) reportOld(w *workflow, a *oldAttempt) {
 	for _, run := range a.report.Pieces {
 		if jobspec.MayHaveRun(run) && int(run.Piece) < len(w.spec.Pieces) {
 			p.running.chargeLive(w, int(run.Piece), a.link.cluster.Name, jobspec.Used(jobspec.CountNodes(run), run))
-			p.lobby.HearOldStart(w.id, attempt, jobspec.OldStartReport(run), jobspec.CameToItsEnd(run))
+			p.lobby.HearOldStart(w.id, attempt, jobspec.OldStartReport(run), jobspec.MayBeDone(run))
 		}
 	}
 	if !w.decided() && w.row.Attempt <= attempt {

@@ -18,6 +18,9 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		until = r.beginStandby(w)
 	}
 	runs := w.runs()
+	if w.outdated() && jobspec.Decide(w.spec.NoRequeue, r.attemptOf(w, r.asLoss(w))).Exited != 0 {
+		r.lobby.HearOldStart(w.id, w.row.Attempt, "its work from before the restore had exited with 0, though not all of it ended soundly", true)
+	}
 	r.lobby.Forfeit(w.id, w.spec, runs...)
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {

@@ -10,10 +10,10 @@ import (
 // A release begins the grace of all of an attempt's pieces at once, so nothing here delays a SIGKILL. A piece that
 // others need only puts off its SIGTERM until its cue, or until its grace is nearly over.
 
-// endedAmong has a bit for each piece that has ended.
+// endedAmong has a bit for each piece that has ended. One that its cluster has forgotten may be in its grace.
 func endedAmong(runs []*wire.RunStatus) (ended uint64) {
 	for _, run := range runs {
-		if hasEnded(run) {
+		if hasEnded(run) && (!run.Untold || !jobspec.Lost(run.Outcome)) {
 			ended |= 1 << uint(run.Piece)
 		}
 	}
