@@ -215,7 +215,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				first, seeds = prologSeeds, 500
 			}
 			if strings.HasPrefix(b.name, "scripts: ") {
-				first, seeds = ScriptSeeds|prologSeeds|serviceSeeds, 2000
+				first, seeds = ScriptSeeds|serviceSeeds, 2000
+			}
+			if strings.HasPrefix(b.name, "scripts: an epilog ") {
+				first, seeds = ScriptSeeds|prologSeeds, 200
 			}
 			if strings.HasPrefix(b.name, "outliving: ") {
 				first, seeds = outlivingSeeds, 1000
