@@ -74,6 +74,9 @@ func (s *share) hangUp(noticed time.Duration) {
 	if script == nil || script.program.OnLoss == nil || !s.host.Reaches(script.host) {
 		return
 	}
+	if s.account.Piece != script.account.Piece && s.account.Outcome == record.Cancelled {
+		return // A hetjob whose owner cancels one piece is meant to go on without it.
+	}
 	s.host.Set(new(timers.Timer), s.host.Now().Add(noticed), func() {
 		if script.running() && script.account.Told == nil {
 			script.plan(0, true, func() {
