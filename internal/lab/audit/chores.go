@@ -211,7 +211,7 @@ func (h *history) stagesIn(run *use) bool {
 	return found
 }
 
-// owesEpilog excuses a simulated node that has failed since its last use, and so has forgotten it. A machine with scripts forgets only with its disk.
+// owesEpilog excuses a simulated node that has failed since its last use, and so has forgotten it. A machine with scripts forgets only with its disk, or for such a failure.
 func (h *history) owesEpilog(s *nodeStory, node string, now float64) bool {
 	from := s.untidy.from
 	lost := func(o outage) bool {
@@ -219,7 +219,9 @@ func (h *history) owesEpilog(s *nodeStory, node string, now float64) bool {
 	}
 	forgot := slices.ContainsFunc(h.faults, lost)
 	if h.Processes != nil {
-		forgot = h.struckBy(&program{nodes: []string{node}}, from, now, trace.Wipe, trace.Rollback)
+		forgot = h.struckBy(&program{nodes: []string{node}}, from, now, trace.Wipe, trace.Rollback) || slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+			return f.How == "" && f.At <= now && from <= f.At+f.For && slices.Contains(expand(f.NodeDown), node)
+		})
 	}
 	return slices.ContainsFunc(s.epilogs, func(span [2]float64) bool { return span[0] < from && now < span[1] }) && !forgot
 }
