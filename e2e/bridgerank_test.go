@@ -70,11 +70,16 @@ func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 	})
 	// The bridge looks once a second, and then acts.
 	s.within("the hold's going", held, gone, 32*time.Second)
-	job := s.await(id, "another promise", func(job *tuttiv1.Job) bool {
+	s.await(id, "the reason", func(job *tuttiv1.Job) bool {
+		return job.Summary.State == tuttiv1.State_STATE_WAITING && strings.Contains(job.Summary.Reason, "delayed Slurm's job "+higher)
+	})
+	job := s.await(id, "a promise, of another hold", func(job *tuttiv1.Job) bool {
 		return job.Attempt > 1 && job.Summary.State == tuttiv1.State_STATE_PROMISED
 	})
-	if !slices.ContainsFunc(job.History, func(e *tuttiv1.Event) bool { return strings.Contains(e.Text, "delayed Slurm's job "+higher) }) {
-		t.Errorf("its history is %v", job.History)
+	if slices.ContainsFunc(job.History, func(e *tuttiv1.Event) bool {
+		return e.Start != 0 && timeOf(e.At).Before(gone) || strings.HasPrefix(e.Text, "gave up")
+	}) {
+		t.Errorf("the hold that went had been promised: %v", job.History)
 	}
 	time.Sleep(35 * time.Second)
 	if at := s.plan(higher); at.After(due.Add(time.Minute)) {
