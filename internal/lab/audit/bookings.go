@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -51,12 +52,25 @@ func (h *history) hadItsOnlyTry(j *job) bool {
 	})
 }
 
+// preparedInVainFrom reports whether a booking began to be prepared as soon as some nodes were back, and that went on unbroken past its start.
+func (j *job) preparedInVainFrom(back float64) bool {
+	chores := slices.SortedFunc(slices.Values(j.chores), func(a, b *record.Chore) int { return cmp.Compare(a.Start, b.Start) })
+	const handOver = 0.1
+	busyUntil := back
+	for _, c := range chores {
+		if back-handOver <= c.Start && c.Start <= busyUntil+handOver {
+			busyUntil = max(busyUntil, or(c.End, never))
+		}
+	}
+	return busyUntil > *j.submit.Begin+armAhead
+}
+
 // keptFromStart reports whether a booking's schedulers or nodes were away when it was to be armed or
-// started. Nothing that was over by then excuses it, however long it lasted, and no other job does.
+// started. Nothing that was over by then excuses it, however long it lasted, unless it left too little time to prepare. No other job does.
 func (h *history) keptFromStart(j *job) bool {
 	from, until, groups := *j.submit.Begin-armAhead-lag, *j.submit.Begin+window, j.groups()
 	return slices.ContainsFunc(h.faults.butFailovers(), func(o outage) bool {
-		return o.does(down|cut|silent|nodeLost, groups) && o.from <= until && o.back >= from
+		return o.does(down|cut|silent|nodeLost, groups) && o.from <= until && (o.back >= from || o.does(nodeLost, groups) && j.preparedInVainFrom(o.back))
 	}) || slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
 		return slices.Contains(groups, u.Cluster) && u.Sent <= until && h.takesNodes(u, from, until+j.submit.Limit+cleanUp)
 	})
