@@ -203,8 +203,8 @@ func (f *Fleet) Rejoin(b *Berth, most int32, piece *tuttiv1.Piece) bool {
 	return true
 }
 
-// recallDebtors fills a run's vacancies with the nodes that wait for its job, and are like the lost ones.
-func (f *Fleet) recallDebtors(r *Run) {
+// rejoinRun fills a run's vacancies with the nodes that wait for its job, and are like the lost ones.
+func (f *Fleet) rejoinRun(r *Run) {
 	waiting := f.waitingFor(r.ID.Job, r.row.Task.Exclude)
 	if len(waiting) == 0 || f.StagesAstray(r.ID.Job) {
 		return

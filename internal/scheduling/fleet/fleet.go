@@ -63,8 +63,7 @@ type Fleet struct {
 	agents    []peer             // by number, less one
 	runs      map[RunID]*Run
 	shares    map[uint64]*share
-	runsOf    map[uint64]int32   // by job, how many runs it has
-	runsByJob map[uint64][]*Run  // those too
+	runsByJob map[uint64][]*Run
 	strayOn   map[uint64][]*peer // by job, the agents that have had a stray of it going
 	taken     []int32            // by class, the nodes of the shares that are counted
 
@@ -125,7 +124,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
 		unsaved: map[string][]int32{},
-		strayOn: map[uint64][]*peer{}, runsOf: map[uint64]int32{}, runsByJob: map[uint64][]*Run{},
+		strayOn: map[uint64][]*peer{}, runsByJob: map[uint64][]*Run{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),

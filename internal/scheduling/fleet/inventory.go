@@ -236,22 +236,11 @@ func (p *peer) straysOf(job uint64) (ids []uint64) {
 	return ids
 }
 
-func (f *Fleet) hasRun(job uint64) bool { return f.runsOf[job] > 0 }
+func (f *Fleet) hasRun(job uint64) bool { return f.runsByJob[job] != nil }
 
 func (f *Fleet) addRun(r *Run) {
-	f.discount(f.runs[r.ID])
-	f.runs[r.ID] = r
-	f.runsOf[r.ID.Job]++
-}
-
-// discount comes before a run, which may be nil, is replaced or leaves the ledger.
-func (f *Fleet) discount(r *Run) {
-	if r == nil || f.runs[r.ID] != r {
-		return
-	}
-	if f.runsOf[r.ID.Job]--; f.runsOf[r.ID.Job] == 0 {
-		delete(f.runsOf, r.ID.Job)
-	}
+	f.unlist(f.runs[r.ID])
+	f.runs[r.ID], f.runsByJob[r.ID.Job] = r, append(f.runsByJob[r.ID.Job], r)
 }
 
 func (f *Fleet) dropStray(p *peer, id uint64) {

@@ -167,7 +167,7 @@ func (f *Fleet) mend(r *Run) core.Time {
 	if f.env.Now() < r.recruitAt {
 		next = min(next, r.recruitAt)
 	} else if !r.stagesRecruits() || !r.fenced() {
-		f.recallDebtors(r)
+		f.rejoinRun(r)
 		wants = int32(len(r.openVacancies()))
 	}
 	if wants != r.wants {

@@ -78,7 +78,6 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 		row: row, inherited: true, lease: row.LeaseBound, wanted: min(row.LeaseBound, int64(core.LeaseStep)),
 		lastStart: core.Time(row.LastStart), lastEnd: core.Time(row.LastEnd), presumed: &rows.FleetLosses{},
 	}
-	f.list(r)
 	f.addRun(r)
 	r.stale = r.changed()
 	if r.Status.Ended != 0 {

@@ -252,7 +252,6 @@ func (f *Fleet) dropScript(r *Run) {
 
 func (f *Fleet) dropIfDone(r *Run) {
 	if r.row.Forgotten && r.Status.Unheard == "" && r.size() == 0 {
-		f.discount(f.runs[r.ID])
 		f.unlist(f.runs[r.ID])
 		delete(f.runs, r.ID)
 		f.env.Delete(r.ID.key(runTable))
@@ -299,7 +298,6 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
 	}
-	f.list(r)
 	f.addRun(r)
 	f.KillStrays(id.Job)
 	delete(f.strayOn, id.Job)
@@ -314,13 +312,7 @@ func (f *Fleet) revise(r *Run) *wire.RunStatus {
 	return r.Status
 }
 
-// list comes before a run enters the ledger.
-func (f *Fleet) list(r *Run) {
-	f.unlist(f.runs[r.ID])
-	f.runsByJob[r.ID.Job] = append(f.runsByJob[r.ID.Job], r)
-}
-
-// unlist comes before a run, which may be nil, leaves it.
+// unlist comes before a run, which may be nil, is replaced or leaves the ledger.
 func (f *Fleet) unlist(r *Run) {
 	if r == nil {
 		return
