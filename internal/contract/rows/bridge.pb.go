@@ -598,6 +598,8 @@ type BridgeHold_Piece struct {
 	Explained bool `protobuf:"varint,10,opt,name=explained,proto3" json:"explained,omitempty"`
 	// FellSilent says that the pilot stopped calling while the bridge was there, and could reach Slurm.
 	FellSilent bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
+	// Dead has those of its nodes that an admin has declared so, perhaps before it had ended.
+	Dead []string `protobuf:"bytes,12,rep,name=dead,proto3" json:"dead,omitempty"`
 	// Retries counts the pilots that it has had before this one, in the same reservation.
 	Retries uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
 	// StagedFrom is when its pilot was told to run the stage-in, until that has been charged for.
@@ -715,6 +717,13 @@ func (x *BridgeHold_Piece) GetFellSilent() bool {
 	return false
 }
 
+func (x *BridgeHold_Piece) GetDead() []string {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
+}
+
 func (x *BridgeHold_Piece) GetRetries() uint32 {
 	if x != nil {
 		return x.Retries
@@ -809,7 +818,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xc0\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xd4\r\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -845,7 +854,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xe3\x03\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xf7\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -859,7 +868,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\texplained\x18\n" +
 	" \x01(\bR\texplained\x12\x1f\n" +
 	"\vfell_silent\x18\v \x01(\bR\n" +
-	"fellSilent\x12\x19\n" +
+	"fellSilent\x12\x12\n" +
+	"\x04dead\x18\f \x03(\tR\x04dead\x12\x19\n" +
 	"\aretries\x18\x84\x02 \x01(\rR\aretries\x12 \n" +
 	"\vstaged_from\x18\x8c\x06 \x01(\x03R\n" +
 	"stagedFrom\x12\"\n" +

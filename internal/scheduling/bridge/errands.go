@@ -157,7 +157,7 @@ func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
 	for _, j := range c.view.own {
 		switch {
 		case j.State >= Completing:
-		case c.view.jobs[j.key()] == j && (wanted[j.key()] || c.book.exiting[j.key()] != 0):
+		case c.view.jobs[j.key()] == j && (wanted[j.key()] || c.book.exiting[j.key()] != 0), c.sparesOldPilot(j):
 			// Slurm keeps a reservation for as long as it has a job, whose label adds a piece to its own.
 			inUse[j.Label[:max(0, strings.LastIndex(j.Label, "-"))]] = true
 		default:

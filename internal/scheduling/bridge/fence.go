@@ -36,12 +36,12 @@ type sightings struct {
 	// listed is when Slurm last had the job, and doubted when each node was last out of service or had tasks.
 	listed  core.Time
 	doubted map[string]core.Time
-	// emptied has the nodes whose guards have said so, and dead those of which an admin has.
-	emptied, dead map[string]bool
+	// emptied has the nodes whose guards have said so.
+	emptied map[string]bool
 }
 
 func newSightings(now core.Time) sightings {
-	return sightings{listed: now, doubted: map[string]core.Time{}, emptied: map[string]bool{}, dead: map[string]bool{}}
+	return sightings{listed: now, doubted: map[string]core.Time{}, emptied: map[string]bool{}}
 }
 
 // noteListed follows each scan.
@@ -124,7 +124,7 @@ func (p *piece) isEmpty(name string) bool {
 	if h.fresh() && h.view.isOut(name) {
 		p.doubted[name] = h.env.Now()
 	}
-	return p.dead[name] || p.emptied[name] && !p.mayRunScript(name) ||
+	return slices.Contains(p.row.Dead, name) || p.emptied[name] && !p.mayRunScript(name) ||
 		h.fresh() && p.gone() && h.view.at >= max(p.listed, p.doubted[name]).Add(goneAfter)
 }
 
@@ -202,13 +202,16 @@ func (b *book) declareDead(list string) error {
 		return connect.Errorf(connect.CodeFailedPrecondition, "Slurm has %s in service: set it down there first", names[i])
 	}
 	for _, p := range slices.Concat(inOrder(b.pilots), inOrder(b.abandoned)) {
-		if p.row.Status.Unheard != "" {
-			for _, name := range names {
-				p.dead[name] = true
+		// Slurm may take a while to end the job on its other nodes, so the word is kept for a piece that has yet to end.
+		if p.hold.row.Phase < going && p.row.StagedFrom == 0 && !p.abandoned {
+			continue
+		}
+		for _, name := range namesIn(p.row.Status.Nodes) {
+			if slices.Contains(names, name) && !slices.Contains(p.row.Dead, name) {
+				p.row.Dead = append(p.row.Dead, name)
+				p.hold.save()
+				b.wake(p.hold)
 			}
-			p.hear(p.isEmpty)
-			p.hold.save()
-			b.wake(p.hold)
 		}
 	}
 	return nil

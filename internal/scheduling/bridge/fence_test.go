@@ -187,3 +187,15 @@ func TestNoFenceOfAnUnheardScriptIsLiftedBeforeALookForItsReceipt(t *testing.T) 
 		}
 	}
 }
+
+func TestAnAdminsWordCountsThoughThePieceHasYetToEnd(t *testing.T) {
+	f := started(t)
+	f.silent, f.slurm.state.Nodes[0].Down, f.slurm.job(f.pilot).State = true, true, Completing
+	f.pass(2)
+	coretest.Call(f.Bridge, "", &tuttiv1.DrainRequest{Nodes: "n0", Dead: true})
+	f.pass(2)
+	f.changeLeader()
+	f.loseFirstNode()
+	f.pass(12)
+	f.wantFence("", "with its first node declared dead")
+}

@@ -33,7 +33,8 @@ func TestRestoreChargesARunningPieceUpToTheBackup(t *testing.T) {
 
 // restored returns a rig that has the rows of a backup of f, and a Slurm with some jobs.
 func (f *flown) restored(jobs ...Job) *rig {
-	r := newRig(f.T, jobs...)
+	r := newRig(f.T)
+	r.slurm.state.Jobs = jobs
 	r.Bridge = New(r.env, r.site, 1, r.slurm)
 	h := f.book.find(1000, 1)
 	hold, _ := proto.Marshal(h.row)
@@ -110,5 +111,20 @@ func TestARestoredBridgesInventoryTellsOfItsFence(t *testing.T) {
 		if inventory := last(r, (*wire.ToParent).GetInventory); inventory.Fenced != (when == 650) {
 			t.Errorf("at %g s it is %v", when, inventory)
 		}
+	}
+}
+
+func TestRestoredBridgeLeavesAnOldPilotItsWholeGrace(t *testing.T) {
+	old := started(t)
+	for _, token := range []string{old.call.Token, "one that the backup lacks"} {
+		f := &flown{rig: old.restored(Job{ID: 7, Label: "1000-1-1-0", User: "ann", State: Running, Nodes: []int32{0, 1}, End: at(1000)}), call: proto.CloneOf(old.call)}
+		f.call.Token = token
+		if f.pass(25); f.lastOrders().GetKill() != wire.Outcome_OUTCOME_REQUEUED || f.dismissed {
+			t.Errorf("the pilot is told %v", f.lastOrders())
+		}
+		f.wantDone("")
+		f.silent = true
+		f.pass(8)
+		f.wantDone("cancel 7")
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"tutti/internal/scheduling/pilot"
 )
 
-// A restored bridge cancels every pilot, but cannot say where those of earlier jobs were. One on a node that Slurm has given up may only be
+// A restored bridge stops every pilot, but cannot say where those of earlier jobs were. One on a node that Slurm has given up may only be
 // cut off. So the parent starts no script again until Slurm has every node in service and no old pilot, or until any such pilot is frozen.
 
 // A restoreFence counts from this leader's own scans.
@@ -18,6 +18,27 @@ type restoreFence struct {
 	// first is when the first came. No old pilot has been wanted by Slurm since unwantedSince, and
 	// nothing has been left of one since clearSince. Each may be zero.
 	first, unwantedSince, clearSince core.Time
+	// stopping is when an old pilot whose script had yet to end last called.
+	stopping core.Time
+}
+
+// stopsOldPilot reports whether a call is from one that still runs its script. That is to have its whole grace, as for a requeue.
+func (c *clerk) stopsOldPilot(m *wire.PilotCall) bool {
+	p := c.book.pilots[m.Token]
+	known := p != nil && (p.hold.row.Phase != ended || p.row.Job != 0)
+	if !c.state.Fenced || known || !m.Share.GetRan() || m.Share.Phase == wire.ShareState_PHASE_ENDED {
+		return false
+	}
+	c.fence.stopping = c.env.Now()
+	return true
+}
+
+// sparesOldPilot reports whether a job's cancel must wait, since it would add a SIGTERM and end the grace at KillWait.
+// No call says which job it is from, so all wait while any may be stopping. Those that are heard end by themselves.
+func (c *clerk) sparesOldPilot(j *Job) bool {
+	f := &c.fence
+	return c.state.Fenced && j.State == Running && c.isOldPilot(j) &&
+		c.env.Now() < max(f.first, min(f.stopping, f.first.Add(c.site.Policy.MaxGrace+tail))).Add(redialTime)
 }
 
 // followFence follows each scan while a restore's fence stands.
@@ -44,11 +65,13 @@ func (c *clerk) followFence(nodesOut bool) {
 	}
 }
 
-// hasOldPilot looks for one from before the restore. Anyone can make up a label, so a job that came later is none.
 func (c *clerk) hasOldPilot(state JobState) bool {
-	return slices.ContainsFunc(c.view.own, func(j *Job) bool {
-		var job, attempt, count uint64
-		_, err := fmt.Sscanf(j.Label, "%d-%d-%d", &job, &attempt, &count)
-		return j.State == state && err == nil && count <= c.state.Era && j.Submitted <= c.fence.first
-	})
+	return slices.ContainsFunc(c.view.own, func(j *Job) bool { return j.State == state && c.isOldPilot(j) })
+}
+
+// isOldPilot reports whether a job is one from before the restore. Anyone can make up a label, so a job that came later is none.
+func (c *clerk) isOldPilot(j *Job) bool {
+	var job, attempt, count uint64
+	_, err := fmt.Sscanf(j.Label, "%d-%d-%d", &job, &attempt, &count)
+	return err == nil && count <= c.state.Era && j.Submitted <= c.fence.first
 }

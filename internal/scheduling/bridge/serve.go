@@ -20,11 +20,14 @@ func (b *Bridge) Serve(call *core.Call) {
 			b.env.Reply(call, nil, connect.NewError(connect.CodeUnavailable, "Slurm is out of reach"))
 			return
 		}
-		if request.Guard != "" {
+		switch {
+		case request.Guard != "":
 			b.env.Reply(call, b.book.serveGuard(request), nil)
-			return
+		case b.clerk.stopsOldPilot(request):
+			b.env.Reply(call, &wire.PilotOrders{Kill: wire.Outcome_OUTCOME_REQUEUED}, nil)
+		default:
+			b.book.servePilot(call, request)
 		}
-		b.book.servePilot(call, request)
 	case *tuttiv1.StatusRequest:
 		b.env.Reply(call, b.status(), nil)
 	case *tuttiv1.NodesRequest:
