@@ -93,6 +93,16 @@ It costs an attempt if the first node is cut off for 5 to 7 s, before the lease 
 The rest is `slurmstepd` trying the dead `srun` for 14.4 s, which misses `slurmd`'s last quick look at 10.7 s. A guard that exited at once, and left a child to cancel the job 8 s later, would free the node at about 22 s.
 We did not build that. Where the dead node's address refuses connections, Slurm would kill the child first, and nobody would cancel.
 
+## What a tester then found
+
+| Row | Cause | Now |
+| --- | --- | --- |
+| T51-3 | `tutti dead` counted only for a piece that had ended, and Slurm takes 20 s over a job with a dead node. The workflow then waited 11 minutes | The word is saved with any piece that has run something on the node |
+| T51-6 | A restored bridge dismissed an old pilot, which gives 5 s, and cancelled its job too, which gives a second SIGTERM | It stops one as for a requeue. Old jobs are cancelled only once no old pilot that is stopping has called for 5 s |
+| T51-5, open | By the tester's guess, the pilot orders a stop before it has heard that Slurm has signalled the guards | A guard could skip an order that follows its own SIGTERM, but Slurm's may as well come second. It has no test, since it showed in 3 runs of 25 |
+
+One more failure was of a whole run of the tests on a busy host: the bridge had not timed a prolog. By reading, that took two scans within 4 s around the prolog's end, so a pilot's calls now count too.
+
 ## Tests
 
 `bridge/fence_test.go` plays every outcome, and an abandoned stage-in, against each of the four ways. `e2e/bridgefences_test.go` has real Slurm.
