@@ -35,21 +35,17 @@ func TestBridgeAndItsParentAreEachRestoredAlone(t *testing.T) {
 		sh.run(0, "restore", "--group", group, "old.zip")
 		sh.run(0, "up")
 	}
-	const script = "trap 'echo one >>signals-$TUTTI_PIECE' USR1; exec 9>lock-$TUTTI_PIECE; flock -n 9 || exit 1; " +
+	const script = "trap 'echo one >>signals-$TUTTI_PIECE; exit 1' TERM; exec 9>lock-$TUTTI_PIECE; flock -n 9 || exit 1; " +
 		"echo run >>runs-$TUTTI_PIECE; until [ -e done-$TUTTI_JOB_ID ]; do sleep 0.1; done"
 	id := s.running(s.workflow(script, script)).Summary.Id
 	s.read("runs-0")
-	sh.run(0, "signal", "USR1", fmt.Sprint(id))
-	s.awaitText("signals-0", "one")
 	time.Sleep(2 * time.Second) // Its lease grows.
 	restore("parent")
-	if job := s.await(id, "its return", inState(tuttiv1.State_STATE_RUNNING)); !strings.Contains(job.Spec.Pieces[1].Script.Text, script) {
-		t.Errorf("it has lost its script: %v", job.Spec)
+	if job := s.finish(id, tuttiv1.State_STATE_FAILED); !strings.Contains(job.Summary.Reason, "it was stopped") || job.Summary.NodeSeconds < 2*2 {
+		t.Errorf("it is not told of and charged: %v", job.Summary)
 	}
-	sh.run(0, "signal", "USR1", fmt.Sprint(id))
-	s.awaitText("signals-0", "one\none")
-	s.touch(fmt.Sprint("done-", id))
-	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	sh.shows(s.read("signals-0"), "^one$")
+	s.nothingLeft()
 
 	id = s.running(s.workflow(script, script)).Summary.Id
 	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DRAIN", "Reason=test")
