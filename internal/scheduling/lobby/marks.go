@@ -104,6 +104,12 @@ func (l *Lobby) Marks(neighbour int) *wire.JobNews {
 	return &wire.JobNews{Last: last, Progress: l.progress(), Heard: heard.Last, HeardProgress: heard.Progress}
 }
 
+// IsBehind reports whether a neighbour's marks, which may be nil, show that its data has gone back. It is about to learn that too.
+func (l *Lobby) IsBehind(neighbour int, marks *wire.JobNews) bool {
+	known := l.markOf(neighbour)
+	return marks != nil && (marks.Last < known.Last || marks.Progress < known.Progress)
+}
+
 func (l *Lobby) compareMarks(neighbour int) {
 	if marks := l.Marks(neighbour); marks != nil {
 		l.host.Tell(neighbour, marks)

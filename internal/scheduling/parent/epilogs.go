@@ -187,7 +187,7 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	case dying != nil:
 		rests, until = !r.mayBeHidden(job, dyingForLobby(dying), dying.Forgetful), poll
 	default:
-		rests, until = !slices.ContainsFunc(r.links, func(l *link) bool { return l.seeks(job) && !l.remote() }), poll
+		rests, until = !slices.ContainsFunc(r.links, func(l *link) bool { return l.mayRunOld(job) && !l.remote() }), poll
 	}
 	if rests {
 		return true, core.Never

@@ -43,9 +43,11 @@ type oldAttempt struct {
 	remnant *wire.Remnant
 }
 
-func (a *oldAttempt) gone() bool {
-	return a.report.Phase == wire.Phase_PHASE_ENDED && !slices.ContainsFunc(a.report.Pieces, fenced) && !a.report.Lingers
+func (a *oldAttempt) stopped() bool {
+	return a.report.Phase == wire.Phase_PHASE_ENDED && !slices.ContainsFunc(a.report.Pieces, fenced)
 }
+
+func (a *oldAttempt) gone() bool { return a.stopped() && !a.report.Lingers }
 
 func (l *link) number() int32 { return int32(l.cluster.Group) }
 
@@ -249,6 +251,11 @@ func (g *registry) mayBeFoundOn(id uint64, groups []int32) bool {
 }
 
 func (l *link) seeks(id uint64) bool { return l.search.awaits(l) && id < l.search.row.Before }
+
+// mayRunOld is seeks for a job's epilogs, which the search itself may be waiting for.
+func (l *link) mayRunOld(id uint64) bool {
+	return l.seeks(id) && (!l.open || slices.ContainsFunc(l.search.found[id], func(a *oldAttempt) bool { return a.link == l && !a.stopped() }))
+}
 
 func (l *link) unsearched() string {
 	why := "it may have been started on " + l.cluster.Name + " before the restore, so it waits until nothing from then is left there"

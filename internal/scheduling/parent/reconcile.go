@@ -17,7 +17,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	}
 	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
 	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
-	l.session, l.strayedAt, l.restoredAlone = l.session+1, 0, inventory.RestoredAlone
+	l.session, l.strayedAt, l.restoredAlone = l.session+1, 0, inventory.RestoredAlone || p.lobby.IsBehind(l.cluster.Group, inventory.Marks)
 	p.setFence(l, inventory.Fenced)
 	if slices.Contains(p.sweeping.brackets, l) {
 		p.tellMidway(true, l)

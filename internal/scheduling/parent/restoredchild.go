@@ -21,7 +21,7 @@ func (p *Parent) hearOfRestores(l *link, news *wire.JobNews) {
 		}
 	case news.OldPieces != nil:
 		for _, piece := range news.OldPieces {
-			p.lobby.HearOldStart(piece.Job, piece.Attempt, piece.Report, true)
+			p.hearOldPiece(l, piece)
 		}
 		host{p}.Tell(l.cluster.Group, news)
 	case news.Keys != nil:
@@ -29,6 +29,18 @@ func (p *Parent) hearOfRestores(l *link, news *wire.JobNews) {
 	case news.Fenced != nil:
 		p.setFence(l, *news.Fenced)
 	}
+}
+
+// hearOldPiece passes over a guest's, whose home holds it apart in any case.
+func (p *Parent) hearOldPiece(l *link, piece *wire.OldPiece) {
+	w := p.live[piece.Job]
+	if w == nil {
+		return
+	}
+	if w.row.Attempt == piece.Attempt {
+		p.lobby.HoldAsRestored(w.id, l.cluster.Name+" has lost its record of it", false)
+	}
+	p.lobby.HearOldStart(w.id, piece.Attempt, piece.Report, true)
 }
 
 func (p *Parent) setFence(l *link, stands bool) {
