@@ -64,6 +64,9 @@ func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
 	r.healedAt = r.sim.Now()
 	r.awaitLateJobs()
 	played, finishErr := r.sim.Finish() // This finds the numbers of the jobs whose submissions had no answer.
+	if played == nil {
+		return nil, finishErr
+	}
 	jobs, err := r.readFates(played)
 	if err := errors.Join(err, finishErr); err != nil {
 		return nil, err
@@ -315,10 +318,18 @@ func awaitsAdmin(played *record.Record, submit record.Submit, jobs map[string]*t
 		reason := jobs[id].GetSummary().GetReason()
 		return strings.Contains(reason, jobspec.NeverMet) || strings.Contains(reason, jobspec.NeedsLost)
 	}
-	return submit.KeepWaiting && (hopeless(submit.ID) || hopeless(submit.Array)) || slices.ContainsFunc(played.Submits, func(other record.Submit) bool {
+	return submit.KeepWaiting && (hopeless(submit.ID) || hopeless(submit.Array)) || awaitsLost(played, submit, jobs) || slices.ContainsFunc(played.Submits, func(other record.Submit) bool {
 		awaited := cause == tuttiv1.Cause_CAUSE_DEPENDENCY && mayAwait(played, submit, other) ||
 			cause == tuttiv1.Cause_CAUSE_THROTTLE && other.Array == submit.Array && jobspec.Held(jobs[other.ID].GetSummary().GetCause())
 		return awaited && !jobspec.Finished(jobs[other.ID].GetSummary().GetState())
+	})
+}
+
+// awaitsLost reports whether a job says that it needs one which a restore has lost, and it did depend on one that is so.
+func awaitsLost(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) bool {
+	return strings.HasPrefix(jobs[submit.ID].Summary.Reason, jobspec.NeedsLost) && slices.ContainsFunc(played.Submits, func(other record.Submit) bool {
+		named := mayAwait(played, submit, other) || other.Array != "" && slices.ContainsFunc(submit.After(), func(id string) bool { return strings.HasPrefix(id, other.Array+"_") })
+		return named && (jobs[other.ID] == nil || failedAsLost(jobs[other.ID].Summary) || jobspec.IsLost(jobs[other.ID].Summary) || other.Array != "" && jobs[other.Array] == nil)
 	})
 }
 
@@ -409,7 +420,13 @@ func (s *setback) heldAt(played *record.Record, id, reason string) float64 {
 			return halt.At
 		}
 	}
-	return s.back
+	at := s.back
+	for _, run := range played.Runs { // One that had go before the loss may start just after the restore.
+		if run.ID == id && run.Start <= s.lost+core.StartWindow.Seconds() {
+			at = max(at, run.Start+record.MergeWithin.Seconds())
+		}
+	}
+	return at
 }
 
 // explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.

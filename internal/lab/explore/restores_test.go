@@ -66,3 +66,9 @@ func TestAWorkflowThatHadGoMayStartJustAfterAClustersRestore(t *testing.T) {
 func TestACancelStandsIfACutHidesTheLastPiecesEnd(t *testing.T) { wantPass(t, 19219531973991263) }
 
 func TestARestoredParentMayLackALaterRequeue(t *testing.T) { wantPass(t, 19219531973991358) }
+
+func TestATaskWaitsForItsOwnerIfARestoreHasLostTheArrayThatItNeeds(t *testing.T) {
+	wantPass(t, 169175257096791466)
+}
+
+func TestARestoredHostsParentTakesWordOfAGuestsOldPiece(t *testing.T) { wantPass(t, 0xc1520000000090) }
