@@ -17,10 +17,11 @@ This is about E1, E3, E11, E14, E18, E24, E91, F25, T26-7 and T28-4. A model wro
 | --- | --- |
 | Count retries by the job's restarts, and save nothing | A checkpoint chain or a lost node would use them up |
 | Ignore a service's exit by default | A model that takes a crashed service for the end of its input would complete with half its work |
-| Hold an array at every streak, as first proposed | A cluster that avoids the node finishes the array with nobody's help, and that would be lost. An array that has failed on every node has a bad script, and tools wait for its end |
+| Hold an array at every streak, as first proposed | A cluster that avoids the node finishes the array with nobody's help, and that would be lost. An array that fails on most nodes has a bad script or bad inputs, and tools wait for its end |
+| Spare only an array that has failed on every node | We built that first. `TestAnArrayWithBadInputsShunsNoNodeForLong` failed, since one long task kept the last node untried |
 | Hold it again after a release | A sweep with a row of bad inputs would stop at each. The release is the owner's word |
 
-An array that fails at once, and has met only some of its cluster's nodes, is now held where it used to fail. The changelog says so.
+An array that fails at once, and has met no more than half of the nodes that suit it, is now held where it used to fail. The changelog says so.
 
 ## The cases that look the same
 

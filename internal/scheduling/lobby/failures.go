@@ -37,26 +37,26 @@ func (l *Lobby) TaskRan(t *rows.Ticket, piece *tuttiv1.Piece, run *wire.RunStatu
 	case a.failures == nil:
 		a.failures = failures{}
 	}
-	if a.failures[run.Nodes]++; a.failures[run.Nodes] < failuresInARow || avoided || l.failsEverywhere(a, piece) {
+	if a.failures[run.Nodes]++; a.failures[run.Nodes] < failuresInARow || avoided || l.failsOnMost(a, piece) {
 		return
 	}
 	why := fmt.Sprintf("%d tasks of its array in a row failed at once on %.100s", failuresInARow, run.Nodes)
 	l.timers.Set(&timers.Timer{}, l.env.Now(), func() { l.holdForFailures(a, why) }) // Its caller is still ending the task.
 }
 
-// failsEverywhere reports whether no node that suits a piece could do better.
-func (l *Lobby) failsEverywhere(a *array, piece *tuttiv1.Piece) bool {
+// failsOnMost reports whether tasks have just failed on over half of the nodes that suit a piece, which points to their inputs.
+func (l *Lobby) failsOnMost(a *array, piece *tuttiv1.Piece) bool {
 	cluster := l.site.Cluster(piece.Cluster)
 	if cluster == nil || cluster.Slurm != nil {
 		return false
 	}
-	classes, untried := cluster.Matching(piece), -len(a.failures)*int(piece.Nodes)
+	classes, suited := cluster.Matching(piece), 0
 	for _, node := range cluster.Nodes {
 		if !node.Removed && slices.Contains(classes, int32(node.Class)) {
-			untried++
+			suited++
 		}
 	}
-	return untried < int(piece.Nodes)
+	return 2*len(a.failures)*int(piece.Nodes) > suited
 }
 
 func (l *Lobby) holdForFailures(a *array, why string) {
