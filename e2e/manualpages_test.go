@@ -98,7 +98,7 @@ var readings = map[string]reading{
 	"docs/steps.md":           {notRun: map[string]string{"#!/bin/sh": isExcerpt, "srun --het-group": isExcerpt}},
 	"docs/web.md":             {notRun: map[string]string{"tutti web": needsPerson, "ssh": needsMachines}},
 	"docs/jobs.md": {notRun: map[string]string{
-		"prepare =": isExcerpt, "tutti output": needsTheirJob, "srun -p": needsPerson, "tutti exec": needsTheirJob,
+		"prepare =": isExcerpt, "retry_on =": isExcerpt, "tutti output": needsTheirJob, "srun -p": needsPerson, "tutti exec": needsTheirJob,
 	}},
 	"docs/monitoring.md": {notRun: map[string]string{
 		"tutti credential": needsMachines, "curl": needsMachines, "rule_files:": isExcerpt,
