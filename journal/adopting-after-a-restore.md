@@ -1,5 +1,7 @@
 # Adopting what agents run after a restore
 
+[Epochs](epochs.md) have since replaced the taking over of running work.
+
 ## The problem
 
 A restored cluster left each later start as a stray: alive, unknown to its job, and killed if the job had a run. Bugs F54, F55, F58 and E10 all came from that.

@@ -1,5 +1,7 @@
 # Restoring one scheduler
 
+[Epochs](epochs.md) have since replaced the taking over of running work.
+
 ## The problem
 
 When the parent lost its three disks, the only way back was to restore the whole site. Healthy clusters then lost every job since the backup. A model that tried this as an admin reported it.

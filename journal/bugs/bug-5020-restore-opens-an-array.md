@@ -13,3 +13,5 @@
 **Still open** for those own jobs. To keep them too would cancel an array's remaining tasks when an admin cancels a predecessor that had completed, which is far more common.
 
 **Tests.** `TestARestoredArrayKeepsWaitingForAnotherSchedulersJob`, which was this bug's expected failure. `TestKnownARestoreOpensTheArrayOfATaskThatLeftItSinceTheBackup` is that now.
+
+**Closed** with [epochs](../epochs.md).

@@ -16,3 +16,5 @@ It costs each cluster a row of about 100 bytes for each workflow, which never ex
 By reading, a key is also free too soon if its job is edited to avoid the cluster on which it ran, while that cluster is away. The parent waits only for the clusters that the repeat names.
 
 **Test.** `TestNoKeyRunsItsWorkflowAgainAfterTheParentsRestore`. `TestKnownARestoredParentForgetsALaterWorkflow` is expected to fail.
+
+[Epochs](../epochs.md#what-no-rule-can-mend) says what is left of it.

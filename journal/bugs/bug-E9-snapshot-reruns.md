@@ -19,3 +19,5 @@ Three in each cluster now keep its progress and the parent's in a file, and tell
 That argument does not cover a loss of under 2 s. To tell a witness before each answer is left to try.
 
 **Test.** `TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs`, `TestALossWithNoLaterSubmissionIsNoticed` and `TestAgentsNoticeThatAClusterAndTheParentHaveGoneBack`. `TestKnownNobodyNoticesIfTheAgentsForgetToo` is expected to fail.
+
+[Epochs](../epochs.md#what-no-rule-can-mend) says what is left of it.

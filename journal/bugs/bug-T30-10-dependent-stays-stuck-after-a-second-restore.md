@@ -11,3 +11,5 @@
 **Left.** The reason says "can never have" until the job has ended. An `afternotok` with `keep_waiting` is not lifted: its mark may mean that the job completed, and cancelling that job's restored copy must not start it.
 
 **Test.** `TestADependentRunsOnceASecondRestoreHasFoundItsJob`. `TestKnownTheDependentOfAJobThatASecondRestoreHasFoundSaysThatItCanNeverStart` and `TestKnownAnAfternotokThatKeepsWaitingIsNotMetByAJobThatASecondRestoreHasFound` are expected to fail.
+
+**Closed** with [epochs](../epochs.md). A dependency is now marked as lost, and not only as failed.

@@ -1,4 +1,4 @@
-# T34-3: a restore can charge a job up to 2 s too little (open)
+# T34-3: a restore can charge a job up to 2 s too little
 
 **Found by.** A model tester, in a record under load, and twice more by itself. The release has it too.
 
@@ -9,3 +9,5 @@
 **Not fixed.** That would charge the quiet agent's own job for time in which it may have been dead, and a new leader dates every agent's loss by the same time. A fix needs a time for each agent that lags. That was not tried.
 
 **Tests.** `TestKnownARestoredJobIsChargedOnlyUpToAnotherAgentsLastWord` is expected to fail: it is 3.1 node-seconds short. `TestARestoredJobIsChargedUpToTheBackup` leaves the silence out, and is within 0.7.
+
+**Closed** with [epochs](../epochs.md). Each agent that lags now has a time of its own.

@@ -11,3 +11,5 @@
 **Still open.** The times of jobs that are queued behind it, and of workflows, leave the fence out. The reason speaks of a machine that has not been heard even if the machines have only changed. The plan would have to treat it like [a silent machine's](bug-T26-6-estimate-behind-a-fence.md), which changes what starts when. That was not tried.
 
 **Tests.** `TestAJobBehindARestoresFenceIsGivenNoStart`. `TestKnownLaterJobsEstimatesLeaveOutARestoresFence` is expected to fail.
+
+**Closed** with [epochs](../epochs.md).

@@ -1,4 +1,4 @@
-# T40-7: after a cluster's restore, dependents start during an epilog that outlasts the fence (open)
+# T40-7: after a cluster's restore, dependents start during an epilog that outlasts the fence
 
 **Found by.** A model tester, on the unchanged programs, once. The simulator repeats it.
 
@@ -9,3 +9,5 @@
 **No fix was attempted,** for lack of time. The timer could be set again while an agent tells of such an epilog. But it is the one sure end of that wait, which holds back all of the backup's scripts on the cluster, so that change needs more testing than it could be given.
 
 **Test.** `TestKnownADependentStartsDuringAnEpilogThatOutlastsARestoresFence`, which is expected to fail.
+
+**Closed** with [epochs](../epochs.md).
