@@ -129,6 +129,11 @@ func (f *finisher) addProcesses(r *Record) {
 	}
 	for _, p := range f.processes {
 		p.ID = f.id(p.Job)
+		for i, c := range r.Cancels {
+			if p.Hetjob && c.ID == p.ID && c.Piece != nil && *c.Piece == 0 {
+				r.Cancels[i].Piece = nil // That piece has the whole job's script.
+			}
+		}
 		if r.Processes = append(r.Processes, *p); p.Requeued != nil { // It may never be heard.
 			r.Updates = append(r.Updates, Update{ID: p.ID, Due: *p.Requeued, Sent: *p.Requeued, Replied: *p.Requeued, Answer: Unknown, Requeue: true})
 		}
