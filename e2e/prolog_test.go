@@ -100,7 +100,7 @@ func TestAnAgentThatRestartsRunsEachEpilogOnce(t *testing.T) {
 	time.Sleep(time.Second)
 	s.touch("prepared")
 	prolog, epilog := []string{"prolog ash1 begins", "prolog ash1 ends"}, []string{"epilog ash1 begins", "epilog ash1 ends"}
-	want := slices.Concat(prolog, epilog, prolog, []string{"script"})
+	want := slices.Concat(prolog, prolog, []string{"script"}) // The node rejoins its job, so its epilog waits for the end.
 	s.wantLog(want...)
 
 	s.remove("tidied")
