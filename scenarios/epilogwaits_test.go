@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
@@ -312,4 +313,23 @@ func TestAClusterThatIsDownKeepsNoNodeOfAnotherPastTheWorkflowsLimit(t *testing.
 	r := s.finish(1200)
 	r.wantStart("next", 125, 155)
 	r.wantEpilogsApart("w")
+}
+
+func TestAnEpilogWaitsPastTheLimitForAPartnerThatMayBeFrozen(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("w", "ann", 300, on("a", 1), outliving(trace.Replace, "b", 2)))
+	s.send(20, fault(trace.Kill, "b", trace.AllReplicas, 400))
+	s.finish(1500).wantEpilogsApart("w")
+}
+
+func TestKnownAHungPrologCostsANarrowPieceWithAnEpilogItsStart(t *testing.T) {
+	s := withEpilogs(t, 2)
+	taught := s.teach(10)
+	s.send(taught, ailing("a1", "hang"))
+	s.send(taught+1, fixed(job("w", "ann", 200, on("a", 2), on("b", 1))))
+	next := fixed(job("next", "bob", 200, on("a", 2), on("b", 1)))
+	next.Begin = new(taught + 45)
+	s.send(taught+2, next)
+	s.RunUntil(taught + 60)
+	knownbug.Expect(t, "D54-1", errorIf(s.gaveUp("w"), "two nodes were idle throughout its lead, and it lost its start"))
 }

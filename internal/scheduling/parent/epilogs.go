@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -221,12 +222,15 @@ func (w *workflow) overBy() core.Time {
 				return 0 // Its cluster will say when it has ended.
 			}
 		}
-		if since < over.Add(-leastFence) {
+		if since < over.Add(-leastFence) || since != core.Never && slices.ContainsFunc(pt.wire.Pieces, outlivesNodes) {
 			return 0
 		}
 	}
 	return over
 }
+
+// outlivesNodes marks a piece whose fence is much shorter.
+func outlivesNodes(piece *tuttiv1.Piece) bool { return jobspec.Outlives(piece.OnNodeLoss) }
 
 // longestStop allows each of a workflow's pieces its grace, one after another.
 func (r *runner) longestStop(job uint64) time.Duration {
