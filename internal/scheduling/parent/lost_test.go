@@ -49,3 +49,12 @@ func TestARestoredHostSeeksGuestsUntilALackedOnesStageInHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkflowIsHeldIfItsClusterHasGoneBackAndForgottenItsPiece(t *testing.T) {
+	r := started(t)
+	r.hear(a, &wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{Last: 5001, Progress: 9}}})
+	r.hear(a, &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Marks: &wire.JobNews{Last: 5001, Progress: 7}}}})
+	if w := r.live[first]; w.row.Ticket.GetRestored() == 0 || partnersOutcome(w.row.Culprit) != wire.Outcome_OUTCOME_REQUEUED {
+		t.Errorf("it would run again unasked, or its partner has no grace: %v", w.row)
+	}
+}

@@ -17,8 +17,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	}
 	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
 	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
-	l.session, l.strayedAt, l.restoredAlone = l.session+1, 0, inventory.RestoredAlone || p.lobby.IsBehind(l.cluster.Group, inventory.Marks)
-	p.setFence(l, inventory.Fenced)
+	behind := p.lobby.IsBehind(l.cluster.Group, inventory.Marks)
+	l.session, l.strayedAt, l.restoredAlone = l.session+1, 0, inventory.RestoredAlone || behind
+	p.setFence(l, inventory.Fenced || behind)
 	if slices.Contains(p.sweeping.brackets, l) {
 		p.tellMidway(true, l)
 	}

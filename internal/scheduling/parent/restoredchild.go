@@ -54,6 +54,9 @@ func (p *Parent) setFence(l *link, stands bool) {
 	} else {
 		host{p}.Resume()
 		p.running.endAllGone()
+		for _, id := range p.activeOn(l) { // Pieces may be waiting for those that it had forgotten.
+			p.wake(p.live[id])
+		}
 	}
 	p.env.Put(CounterKey, &p.counter)
 }

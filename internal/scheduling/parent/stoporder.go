@@ -10,7 +10,7 @@ import (
 // A release begins the grace of all of an attempt's pieces at once, so nothing here delays a SIGKILL. A piece that
 // others need only puts off its SIGTERM until its cue, or until its grace is nearly over.
 
-// endedAmong has a bit for each piece that has ended. One that its cluster has forgotten may be in its grace.
+// endedAmong has a bit for each piece that has ended. One that its cluster has forgotten may be in its grace, until that cluster lifts its fence.
 func endedAmong(runs []*wire.RunStatus) (ended uint64) {
 	for _, run := range runs {
 		if hasEnded(run) && (!run.Untold || !jobspec.Lost(run.Outcome)) {
@@ -22,7 +22,15 @@ func endedAmong(runs []*wire.RunStatus) (ended uint64) {
 
 // stopInOrder follows the release of a workflow's parts.
 func (r *runner) stopInOrder(w *workflow) {
-	due := jobspec.StopOrderOf(w.spec.Pieces).Due(endedAmong(w.runs()))
+	ended := endedAmong(w.runs())
+	for _, pt := range w.parts {
+		if pt.ended() && !r.fencedOn(w.id, []int32{pt.link.number()}) {
+			for _, piece := range pt.pieces {
+				ended |= 1 << uint(piece)
+			}
+		}
+	}
+	due := jobspec.StopOrderOf(w.spec.Pieces).Due(ended)
 	for _, pt := range w.parts {
 		if cues := (&wire.Cues{Job: w.id, Attempt: w.row.Attempt, Finish: due}); pt.link.open && !pt.ended() && pt.cued.add(cues) {
 			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Cues{Cues: cues}})
