@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // savesSlowly has a file for each piece. Its first run takes longer to save than the usual grace, and any other ends at once.
@@ -116,4 +118,20 @@ func TestAScriptThatExitsWithZeroInARestoresGraceIsHeldThoughItWasReleased(t *te
 			}
 		})
 	}
+}
+
+func TestKnownReleasingAllThatARestoreHoldsStartsARevokedUsersJobs(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	spec := &tuttiv1.JobSpec{User: "ann", Limit: 60, Begin: float64(time.Now().Add(time.Hour).Unix()), Pieces: []*tuttiv1.Piece{{Cluster: "ash", Nodes: 1}}}
+	id := s.submit(spec).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "credential", "ann", "--out", "ann.pem")
+	sh.run(0, "revoke", "ann")
+	sh.restoreWhole()
+	sh.run(0, "release", "--restored")
+	var wrong error
+	if job := s.await(id, "word of it", func(*tuttiv1.Job) bool { return true }); !jobspec.Held(job.Summary.Cause) {
+		wrong = fmt.Errorf("it is no longer held: %v", job.Summary)
+	}
+	knownbug.Expect(t, "T50-7", wrong)
 }

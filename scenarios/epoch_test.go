@@ -297,3 +297,30 @@ func TestAGuestThatARestoredHomeLacksIsStoppedWithItsGrace(t *testing.T) {
 	s.wantFate("w", tuttiv1.State_STATE_FAILED, jobspec.SubmissionLost)
 	s.played().wantGrace("w", 205)
 }
+
+// The workflow stages in at a partner from 5 s, and the machine there is cut off until 300 s.
+func TestNoDependentStartsBesideAStageInThatARestoredHomeHasLostAtAPartner(t *testing.T) {
+	for name, backup := range map[string]float64{"the backup lacks it": 1, "it is cancelled under one leader, and the next hears no partner": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stageAnd(t, twoSites)
+			s.send(5, job("w", "ann", 10, on("a", 1), staging(on("b", 1), 600)))
+			s.restore(parent, backup, 20, 25)
+			s.RunUntil(15)
+			next := s.afterAny(s.Number("w"))
+			s.RunUntil(19)
+			s.cutOff()
+			s.RunUntil(28)
+			ask[*tuttiv1.PartnersResponse](s, parent, &tuttiv1.PartnersRequest{Name: "south", Change: &tuttiv1.PartnersRequest_Resume{Resume: true}})
+			if s.RunUntil(31); backup > 5 {
+				s.Inject(fault(trace.Isolate, "b", trace.AllReplicas, 100))
+				ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("w")})
+				s.Strike(fault(trace.Kill, parent, trace.Leader, 2), s.Pick(core.ParentGroup, trace.Leader)...)
+			}
+			s.wantAllAt(120, pending, next.Id)
+			if backup > 5 {
+				s.wantAllAt(330, completed, next.Id)
+			}
+		})
+	}
+}
