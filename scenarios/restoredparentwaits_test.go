@@ -118,3 +118,14 @@ func TestTheDependentOfAWorkflowThatIsCancelledDuringARestoredParentsSearchWaits
 	ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("w")})
 	s.wantStartOnC(next, 55, 65)
 }
+
+// Only a still has the workflow, so nothing says that all of it completed.
+func TestADependentDoesNotStartDuringTheEpilogOfAPieceThatTheRestoredParentLacks(t *testing.T) {
+	s, line := machines(t), slowEpilogs()
+	line.Prolog = "a[1-4]"
+	s.send(0, line)
+	s.restore(parent, 1, 30, 35)
+	s.RunUntil(5)
+	next := s.afterAny(s.submitTo(0, &tuttiv1.JobSpec{Limit: 10, Pieces: append(scriptOn("a"), scriptOn("b")...)}))
+	s.wantAllAt(100, pending, next.Id)
+}

@@ -52,11 +52,11 @@ func TestAWorkflowWaitsForTheStageInThatARestoreHasForgottenAndNoLonger(t *testi
 	}
 	for name, line := range kinds {
 		for away, within := range map[float64][2]float64{0: {35, 45}, 25: {54, 62}, hour: {35 + 12*minute, 35 + 13*minute}} {
-			if name == "booking" && away == hour {
-				continue // Its start has passed by then.
-			}
 			t.Run(fmt.Sprint(name, away), func(t *testing.T) {
 				later := stageInsAfterRestore(t, line(), away)
+				if len(later) == 0 && name == "booking" && away == hour {
+					return // Its start has passed before the fence.
+				}
 				if len(later) == 0 || later[0].Start < within[0] || later[0].Start > within[1] {
 					t.Errorf("want the next stage-in within %v, got %+v", within, later)
 				}

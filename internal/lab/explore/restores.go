@@ -272,7 +272,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		return "has neither finished nor been held"
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
-	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED && !s.reportedAsEnded(submit, summary) &&
+	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED && !s.reportedAsEnded(played, submit, summary) &&
 		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort) && !s.doubtedAsGuest(played, submit, summary) && !doubtedForAService(played, submit, summary):
 		return "completed, as its clusters knew"
 	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < least-1 || summary.NodeSeconds > most+1):
@@ -306,9 +306,12 @@ func (s *setback) judgeRun(played *record.Record, submit record.Submit, run reco
 // oldRunsStopWithin is in seconds, and counts from when no fault keeps a restored scheduler from their nodes.
 const oldRunsStopWithin = 10
 
-// reportedAsEnded reports whether a job is held apart with the word that it had exited with 0, or has been archived with it for want of its submission.
-func (s *setback) reportedAsEnded(submit record.Submit, job *tuttiv1.Summary) bool {
-	return strings.Contains(job.Reason, "had exited with 0") && (job.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || s.lacks(submit) && jobspec.IsLost(job))
+// reportedAsEnded reports whether a job is held apart with the word that it had exited with 0. One that the backup lacks may fail
+// with that word instead, but only if a piece was at a partner's, or did not come to its own end.
+func (s *setback) reportedAsEnded(played *record.Record, submit record.Submit, job *tuttiv1.Summary) bool {
+	told := strings.Contains(job.Reason, "had exited with 0")
+	unsound := len(submit.Hosts) > 0 || slices.ContainsFunc(played.Runs, func(run record.Run) bool { return run.ID == submit.ID && run.Outcome != record.Completed })
+	return told && job.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || s.lacks(submit) && unsound && failedAsLost(job) && (told || job.Reason == expired)
 }
 
 // awaitsAdmin reports whether a job has asked to keep waiting in vain, or waits for one that is held, lost or waiting. That one is judged too.
