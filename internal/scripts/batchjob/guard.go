@@ -83,7 +83,7 @@ func runGuard(dir string) error {
 func (g *guard) watch() {
 	for naps := time.Tick(guardNap); watchdog.Now() < min(g.deadline, g.overBy) && !g.graceIsOver(); {
 		g.mourn()
-		if g.silence() >= g.timeout {
+		if g.timeLeft() <= 0 {
 			g.voice.say(aloneWord, int64(watchdog.Now()-g.mark))
 			break
 		}
@@ -164,7 +164,7 @@ func (g *guard) graceIsOver() bool {
 	if watchdog.Now() < g.graceEnds {
 		return false
 	}
-	if silence := g.silence(); silence < quietTime || silence >= g.timeout-sweepTime || standingOf(os.Getenv(commandsName)).isEnding() {
+	if g.silence() < quietTime || g.timeLeft() <= sweepTime || standingOf(os.Getenv(commandsName)).isEnding() {
 		return true
 	}
 	g.graceEnds = watchdog.Now().Add(pilot.FirstVigil)

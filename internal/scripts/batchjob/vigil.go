@@ -47,6 +47,8 @@ type vigil struct {
 	relent context.CancelFunc
 	// heard is when the silence began, looked when it was last measured, and asked when Slurm was last asked.
 	heard, looked, asked core.Time
+	// lastWord is when the pilot was really last heard, and woke when the guard last went on after a stall.
+	lastWord, woke core.Time
 	// answer, unless it is nil, comes to hold what Slurm has last said of the job in this silence.
 	answer *atomic.Pointer[standing]
 	// alone is how long it has awaited its end with no word.
@@ -68,7 +70,8 @@ func newVigil() *vigil {
 func (v *vigil) hear(line string, open bool) (word string, number int64) {
 	word, text, _ := strings.Cut(line, " ")
 	number, _ = strconv.ParseInt(text, 10, 64)
-	v.countFrom(watchdog.Now())
+	v.lastWord = watchdog.Now()
+	v.countFrom(v.lastWord)
 	switch {
 	case !open:
 		v.orders = nil
@@ -92,10 +95,18 @@ func (v *vigil) countFrom(now core.Time) {
 func (v *vigil) silence() time.Duration {
 	now := watchdog.Now()
 	if v.orders == nil || now > v.looked.Add(quietTime) {
+		v.woke = now
 		v.countFrom(now)
 	}
 	v.looked = now
 	return now.Sub(v.heard)
+}
+
+// timeLeft returns how long the guard goes on without a word of the pilot's. The bridge's fence counts from the last,
+// so a stall begins no new timeout. It only leaves a pilot that was suspended too the time to be heard.
+func (v *vigil) timeLeft() time.Duration {
+	v.silence()
+	return max(v.timeout-v.looked.Sub(v.lastWord), quietTime-v.looked.Sub(v.woke))
 }
 
 // enquire asks Slurm about a job whose pilot has long been silent, again and again, and returns the last answer if that has come.

@@ -185,3 +185,13 @@ func TestAGuardDoesNotAwaitAVanishedSlurmForEver(t *testing.T) {
 		t.Error("it is still there")
 	}
 }
+
+func TestAStallOfAGuardBeginsNoNewTimeout(t *testing.T) {
+	for silent, most := range map[time.Duration]time.Duration{80 * time.Second: 40 * time.Second, time.Hour: quietTime} {
+		now := watchdog.Now()
+		v := &vigil{orders: make(chan string), timeout: 2 * time.Minute, lastWord: now.Add(-silent), looked: now.Add(-4 * time.Second)}
+		if left := v.timeLeft(); left <= 0 || left > most {
+			t.Errorf("after %v without a word, a guard that has stalled waits for %v more", silent, left)
+		}
+	}
+}
