@@ -18,7 +18,7 @@ const (
 
 // FirstVigil is how long guards wait for a silent pilot at the gate and on the first lease, and later they wait for the node
 // timeout. Slurm takes 20 s to free the other nodes of a job that has a dead one, and they must be free within 30 s.
-const FirstVigil = 5 * time.Second
+const FirstVigil = 6 * time.Second
 
 // LostMark is the comment with which a guard cancels a job whose pilot has fallen silent.
 const LostMark = "tutti: the job has lost its first node"
