@@ -16,7 +16,6 @@ func (h *history) checkAnswers(v *Verdict) {
 	var shards sync.WaitGroup
 	verdicts := make([]Verdict, runtime.GOMAXPROCS(0))
 	for i := range verdicts {
-		verdicts[i].spared = v.spared
 		shards.Go(func() {
 			for _, j := range h.jobs[i*len(h.jobs)/len(verdicts) : (i+1)*len(h.jobs)/len(verdicts)] {
 				h.checkJobAnswers(&verdicts[i], j)

@@ -53,10 +53,8 @@ func Check(r *record.Record) *Report {
 		{Name: "start together"}, {Name: "one job per node"}, {Name: "nothing lost"},
 		{Name: "rank order"}, {Name: "true answers"},
 	}, Recovery: Verdict{Name: "node failures"}}
-	report.Recovery.spared = r.BeyondRuns()
 	var checks sync.WaitGroup
 	for i, check := range []func(*Verdict){h.checkStarts, h.checkNodes, h.checkDurability, h.checkOrder, h.checkAnswers} {
-		report.Promises[i].spared = report.Recovery.spared
 		checks.Go(func() { check(&report.Promises[i]) })
 	}
 	checks.Go(func() { h.checkRecovery(&report.Recovery) })

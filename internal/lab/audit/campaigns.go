@@ -93,7 +93,7 @@ func (h *history) checkRequeues(v *Verdict, j *job) {
 
 // checkTime checks that a job with a grace or a new limit had all the time that it was granted on every node, and no more.
 func (h *history) checkTime(v *Verdict, j *job) {
-	if !j.described() || j.chooses() || j.submit.Grace == nil && j.newLimits() == nil {
+	if !j.described() || j.chooses() || j.unclearEnd || j.submit.Grace == nil && j.newLimits() == nil {
 		return
 	}
 	for _, a := range j.attempts {

@@ -120,7 +120,7 @@ func (h *history) checkPreparations(v *Verdict, uses []use) {
 			if stories[node] == nil {
 				stories[node] = &nodeStory{prologFrom: never}
 			}
-			if wrong := h.follow(stories[node], node, u); wrong != "" && !blamed && !v.spared[u.id] {
+			if wrong := h.follow(stories[node], node, u); wrong != "" && !blamed && (u.kind != runUse || !h.startsAgain(u)) {
 				v.violate("node %q was %v, %s", node, u, wrong)
 				blamed = true
 			}

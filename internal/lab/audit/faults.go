@@ -147,6 +147,10 @@ func processOutages(all []record.Fault, i int) faults {
 	switch {
 	case kind == trace.Skew:
 		return faults{whole}
+	case f.Fault == "kill_watchdogs": // Their agent goes on talking.
+		harms := agents.ofAgents(kind)
+		harms[0].harm &^= mute
+		return harms
 	case f.Who == trace.OneAgent:
 		return agents.ofAgents(kind)
 	case !slices.Contains(trace.Faults, kind):

@@ -51,6 +51,8 @@ type job struct {
 	uncapped float64
 
 	workflow bool
+	// unclearEnd is set if only its processes can tell how its attempts ended.
+	unclearEnd bool
 	// uncoupled is set on a workflow whose pieces were played as separate jobs.
 	uncoupled bool
 }
@@ -123,7 +125,9 @@ func newHistory(r *record.Record) *history {
 	if r.Stop != nil {
 		h.closed = max(r.Stop.At, cmp.Or(r.Stop.Closed, r.Stop.At))
 	}
+	unclear := r.BeyondRuns()
 	for _, j := range h.jobs {
+		j.unclearEnd = unclear[j.id]
 		j.widenCancels()
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
 		if len(r.Holds) > 0 && !h.usesSlurm(j) {
@@ -131,6 +135,7 @@ func newHistory(r *record.Record) *history {
 			h.findBrokenMoves(j)
 		}
 		for _, a := range j.attempts {
+			a.short = a.short && !h.outranLaunches(j, a)
 			h.findOutlived(j, a)
 		}
 		j.mayFail = min(h.firstLoss(j), h.mayBeLate(j), h.submissionLost(j))

@@ -125,7 +125,7 @@ func (h *history) checkRunsOnce(v *Verdict, j *job) {
 		if a.excess {
 			v.blame(j, "started more nodes than it asked for in attempt %d, at %v", a.number, moment(a.firstStart))
 		}
-		if i+1 < len(j.attempts) && a.completed() && !h.resultLost(j, a) && !h.releasedUnawares(j, a, j.attempts[i+1].firstStart) {
+		if i+1 < len(j.attempts) && a.completed() && !j.unclearEnd && !h.resultLost(j, a) && !h.releasedUnawares(j, a, j.attempts[i+1].firstStart) {
 			v.blame(j, "completed at %v, and ran again at %v", moment(a.lastEnd), moment(j.attempts[i+1].firstStart))
 		}
 	}

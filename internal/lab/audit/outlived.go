@@ -106,7 +106,7 @@ func samePiece(a, b *record.Run) bool {
 // checkReplacements checks that each took the place of a node that its piece had lost, once that had surely stopped.
 func (h *history) checkReplacements(v *Verdict, j *job, a *attempt) {
 	for _, run := range a.runs {
-		if run.Replaces == "" {
+		if run.Replaces == "" || j.unclearEnd && run.Replaces == run.Nodes {
 			continue
 		}
 		// A node may come back, and be lost again. So its runs that have stopped are counted against those that stand in for it.

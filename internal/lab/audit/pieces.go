@@ -27,7 +27,7 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		} else if len(piece.Needs) > 0 && !a.short && ready < never && late(run, min(or(run.Begun, never), a.brokenAt(), or(run.Told, endOf(run)), work), max(ready, a.lastStart, run.Start)) {
 			v.blame(j, "could have begun piece %d at %v, and had it wait", *run.Piece, moment(ready))
 		}
-		if !piece.Service || j.cancelsPiece(run) {
+		if !piece.Service || j.cancelsPiece(run) || j.unclearEnd {
 			continue
 		}
 		if run.Outcome == record.Completed && !h.exitedByItself(run) && endOf(run) < work-record.MergeWithin.Seconds() && !h.disowned(run) {

@@ -19,7 +19,9 @@ func (h *history) checkRecovery(v *Verdict) {
 			if !j.workflow {
 				h.checkPartners(v, j, a)
 			}
-			h.checkFreezes(v, j, a)
+			if h.checkFreezes(v, j, a); j.unclearEnd {
+				continue
+			}
 			h.checkFailure(v, j, a, i == len(j.attempts)-1)
 			if a.has(record.NodeFailure, record.KilledAlone) {
 				v.Checked++
@@ -50,7 +52,7 @@ func (a *attempt) firstBroken() (first *record.Run) {
 // checkPartners checks that the rest of an attempt stops once a part of it has broken,
 // or has been silent for the node timeout. One that is not to be requeued has until its limit.
 func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
-	if len(a.runs) < 2 {
+	if len(a.runs) < 2 || j.unclearEnd {
 		return
 	}
 	stop := func(source *record.Run, at float64, what string) bool {

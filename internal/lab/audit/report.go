@@ -31,8 +31,6 @@ type Verdict struct {
 	Examples   []string `json:"examples,omitempty"`
 	// Unchecked says what the record holds too little to check.
 	Unchecked []string `json:"unchecked,omitempty"`
-	// spared has the jobs that only the checks of scripts can judge.
-	spared map[string]bool
 }
 
 // Appointments counts promised starts that came due or were given up. Aborting
@@ -132,10 +130,6 @@ func (v *Verdict) violate(format string, args ...any) {
 
 // blame notes a violation that concerns one job.
 func (v *Verdict) blame(j *job, format string, args ...any) {
-	if v.spared[j.id] {
-		v.skip("the runs of jobs whose scripts started again, or exited at their limits")
-		return
-	}
 	v.violate("%q "+format, append([]any{j.id}, args...)...)
 }
 

@@ -143,6 +143,37 @@ func (h *history) struckBy(p *program, from, until float64, kinds ...string) boo
 	})
 }
 
+// startsAgain reports whether a use is a run that follows another of its piece on the same nodes.
+func (h *history) startsAgain(u *use) bool {
+	j := h.byID[u.id]
+	return j.unclearEnd && slices.ContainsFunc(j.attempt(u.attempt).runs, func(run *record.Run) bool { return run.Nodes == u.nodes && run.Replaces != "" })
+}
+
+// outranLaunches reports whether an attempt lacks nodes only because their scripts had done their work before those could start.
+func (h *history) outranLaunches(j *job, a *attempt) bool {
+	const launch = 0.1
+	if h.Processes == nil || !j.described() {
+		return false
+	}
+	quick := false
+	for number, piece := range j.submit.Pieces {
+		var started int32
+		for _, run := range a.runs {
+			if sameIndex(run.Piece, &number) && run.Replaces == "" {
+				started += int32(nodesOf(run))
+			}
+		}
+		whole := slices.ContainsFunc(piece.Options(), func(option trace.Piece) bool { return started >= option.Nodes })
+		if !whole && !slices.ContainsFunc(h.Processes, func(p record.Process) bool {
+			return p.ID == j.id && p.Attempt == a.number && p.Kind == record.Script && (p.Piece == number || p.Hetjob) && p.Exit != nil && p.Told == nil && !p.Lost && *p.Exit < p.Start+launch
+		}) {
+			return false
+		}
+		quick = quick || !whole
+	}
+	return quick
+}
+
 // usesGrace reports whether a run went on until it was killed, as one with no script does.
 func (h *history) usesGrace(run *record.Run) bool {
 	const killed = 128 + 9

@@ -16,6 +16,9 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 	if state != "" && j.settleSent(state) < until {
 		return ""
 	}
+	if j.unclearEnd && (state == record.Completed || state == record.Failed || state == record.Timeout) {
+		return ""
+	}
 	switch state {
 	case record.Completed:
 		return unless("no attempt had completed", j.attempts, func(a *attempt) bool {
@@ -79,7 +82,7 @@ func (h *history) notRunning(j *job, from, until float64) string {
 			break
 		}
 		lostLater := j.butLostServices(a).lacksAPiece() && slices.ContainsFunc(a.outlived, func(run *record.Run) bool { return endOf(run) >= from-lag-blur })
-		if a.lastEnd < from-lag-blur && !lostLater && !h.awaitsNodes(j, a, from) {
+		if a.lastEnd < from-lag-blur && !lostLater && !j.unclearEnd && !h.awaitsNodes(j, a, from) {
 			why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
 		} else if why = h.unheard(j, a, from, until); why == "" {
 			break
@@ -95,7 +98,8 @@ func (h *history) unheard(j *job, a *attempt, from, until float64) string {
 			break
 		}
 		// Once the attempt is given up, it runs for as long as its other nodes do.
-		stopping := until >= o.from+h.nodeTimeout-reconnection &&
+		givenUp := until >= o.from+h.nodeTimeout-reconnection || h.Processes != nil && h.mayBeGivenUp(j, a, until)
+		stopping := givenUp &&
 			slices.ContainsFunc(a.runs, func(run *record.Run) bool {
 				return !o.strikes(run) && endOf(run) >= from-lag || j.onNodeLoss(run) == trace.Replace
 			})

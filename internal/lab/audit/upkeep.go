@@ -74,6 +74,9 @@ func (j *job) limitFrom(run *record.Run) float64 {
 
 func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run *record.Run, undone float64) {
 	j := h.byID[run.ID]
+	if j.unclearEnd && run.Replaces == run.Nodes {
+		return // Its piece already had the node.
+	}
 	afterwards := run.Start > u.Replied+blur
 	if u.Drain != "" {
 		if afterwards {

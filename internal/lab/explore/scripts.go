@@ -21,9 +21,6 @@ import (
 // ScriptSeeds is a bit of the seed. With it, every piece has a script, which runs under a watchdog on a simulated machine.
 const ScriptSeeds = 1 << 44
 
-// leastWork outlasts a launch. A quicker script would end its run before all its nodes had started, which the audit takes for a missed start.
-const leastWork = 0.1
-
 // hasScripts is false of the narrow sorts of seed, whose judges know exactly what each job does.
 func (r *run) hasScripts() bool {
 	return r.seed&ScriptSeeds != 0 && r.seed&(focusedSeeds|restoreSeeds) == 0 && !hasLongQueues(r.seed)
@@ -76,9 +73,6 @@ func (r *run) addScripts(line *trace.Line, spec *tuttiv1.JobSpec) {
 			program.Work, program.Exit = max(program.ReadyAfter, d.seconds(0, program.Work)), 0
 		case program.Work > limit && d.chance(0.3):
 			program.Work = limit + d.sign()*d.scale(0.001, 0.5)
-		}
-		if !piece.Service {
-			program.Work = max(program.Work, leastWork)
 		}
 		for _, needed := range jobspec.Needs(spec.Pieces, i) {
 			if spec.Pieces[needed].Service {

@@ -21,15 +21,35 @@ func (r *run) planSickness(d dice) {
 }
 
 // checkMisfires demands that a sick node fails only one launch, unless a fault has hindered its cluster, or an admin may have resumed it.
-// A script may be to blame for its own launch, so that takes other machines to tell.
+// A script may be to blame for its own launch, so each job may use up its tries there.
 func checkMisfires(played *record.Record) error {
 	for i, m := range played.Misfires {
 		hindered := slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
 			return f.Fault != "" && (f.Target == "" || f.Target == m.Cluster) && f.At <= m.Start
 		})
-		if !hindered && played.Processes == nil && len(played.Upkeep) == 0 && slices.ContainsFunc(played.Misfires[:i], func(earlier record.Run) bool { return earlier.Nodes == m.Nodes }) {
+		left := 1
+		if played.Processes != nil {
+			left = triesOf(played, m.ID)
+		}
+		for _, earlier := range played.Misfires[:i] {
+			if earlier.Nodes == m.Nodes && (played.Processes == nil || earlier.ID == m.ID) {
+				left--
+			}
+		}
+		if !hindered && len(played.Upkeep) == 0 && left <= 0 {
 			return fmt.Errorf("%s had failed a launch, and was still given %s at %.1f s", m.Nodes, m.ID, m.Start)
 		}
 	}
 	return nil
+}
+
+// triesOf returns how many a job has had at the most: five, and as many more for each release or requeue.
+func triesOf(played *record.Record, id string) int {
+	tries := 5
+	for _, u := range played.Updates {
+		if u.ID == id && (u.Requeue || u.Held != nil && !*u.Held) {
+			tries += 5
+		}
+	}
+	return tries
 }
