@@ -1,6 +1,6 @@
 # One fence for every end on Slurm
 
-It closes G4 (but for G4-1, below), G5, the `slurmd` half of G10, G11, G25, T38-2, T38-4, T42-1 and E92, and the Slurm parts of E1 and E11. It narrows 6501.
+It closes G5, G11, G25, T38-2, T38-4, T42-1, E92, T51-3, T51-6 and T51-8. It narrows G4 to G4-1, the `slurmd` half of G10 to T51-7, 6501, and the Slurm parts of E1 and E11.
 
 ## The problem
 
@@ -87,8 +87,8 @@ Starving everything alike shows nothing, since the race is between a guard and `
 
 ## 6501
 
-The release took 27.1 to 27.6 s: 7 s to see a pulse stand still, and 20.7 s of Slurm's. With a pulse every 2 s the guard needs 5 s, and one run took 25.3 s on a busy host.
-It costs an attempt if the first node is cut off for 5 to 7 s, before the lease has grown, while the bridge is down too.
+The release took 27.1 to 27.6 s: 7 s to see a pulse stand still, and 20.7 s of Slurm's. With a pulse every 2 s we first gave the guard 5 s, and one run took 25.3 s. But a slow controller still gets a pulse only every 4 s,
+and the guard's own test, which has that period, then failed by chance. So it has 6 s, and one run took 26.3 s. It costs an attempt if the first node is cut off for 6 to 7 s, before the lease has grown, while the bridge is down too.
 
 The rest is `slurmstepd` trying the dead `srun` for 14.4 s, which misses `slurmd`'s last quick look at 10.7 s. A guard that exited at once, and left a child to cancel the job 8 s later, would free the node at about 22 s.
 We did not build that. Where the dead node's address refuses connections, Slurm would kill the child first, and nobody would cancel.
@@ -99,6 +99,8 @@ We did not build that. Where the dead node's address refuses connections, Slurm 
 | --- | --- | --- |
 | T51-3 | `tutti dead` counted only for a piece that had ended, and Slurm takes 20 s over a job with a dead node. The workflow then waited 11 minutes | The word is saved with any piece that has run something on the node |
 | T51-6 | A restored bridge dismissed an old pilot, which gives 5 s, and cancelled its job too, which gives a second SIGTERM | It stops one as for a requeue. Old jobs are cancelled only once no old pilot that is stopping has called for 5 s |
+| T51-8 | A guard counted its pilot's silence afresh after any stall of 2.5 s, and so outlived the fence. We had read that code, and taken it for the limit on paused machines | A stall leaves the pilot only 2.5 s more to be heard. In the tester's script the last write is 17.8 s before the next attempt |
+| T51-7, open | A `slurmd` that is back by the time that the script exits looks sound | Its boot time would show that, but then every restart of `slurmd` would hold the honest failures that follow it. It has no test |
 | T51-5, open | By the tester's guess, the pilot orders a stop before it has heard that Slurm has signalled the guards | A guard could skip an order that follows its own SIGTERM, but Slurm's may as well come second. It has no test, since it showed in 3 runs of 25 |
 
 One more failure was of a whole run of the tests on a busy host: the bridge had not timed a prolog. By reading, that took two scans within 4 s around the prolog's end, so a pilot's calls now count too.

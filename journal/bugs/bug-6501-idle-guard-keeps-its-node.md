@@ -25,4 +25,4 @@ The 7 s are what it takes to see that a pulse stands still, and the 20.7 s are S
 
 **Test.** `TestAGuardThatHasLostItsPilotKeepsTheGraceOnlyForTasks`.
 
-The 7 s have since been [cut to 5](../fences-on-slurm.md).
+The 7 s have since been [cut to 6](../fences-on-slurm.md).
