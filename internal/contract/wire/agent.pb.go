@@ -1498,10 +1498,7 @@ type StartShare struct {
 	// Replaces names the lost node whose place it takes, if it does.
 	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// ScriptKey is set if the task lacks its script, which has been sent in parts.
-	ScriptKey uint64 `protobuf:"fixed64,780,opt,name=script_key,json=scriptKey,proto3" json:"script_key,omitempty"`
-	// Lost has the shares that its run had lost when a recruit was ordered. Number, counted from 1, is that under which a replacement has staged in.
-	Lost          []uint64 `protobuf:"fixed64,530,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	Number        int32    `protobuf:"varint,531,opt,name=number,proto3" json:"number,omitempty"`
+	ScriptKey     uint64 `protobuf:"fixed64,780,opt,name=script_key,json=scriptKey,proto3" json:"script_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,20 +1620,6 @@ func (x *StartShare) GetReplaces() string {
 func (x *StartShare) GetScriptKey() uint64 {
 	if x != nil {
 		return x.ScriptKey
-	}
-	return 0
-}
-
-func (x *StartShare) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *StartShare) GetNumber() int32 {
-	if x != nil {
-		return x.Number
 	}
 	return 0
 }
@@ -3476,8 +3459,6 @@ type ShareState struct {
 	Limit int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
 	// FixedLimit says that its watchdog is of format 5, and takes no longer limit.
 	FixedLimit bool `protobuf:"varint,945,opt,name=fixed_limit,json=fixedLimit,proto3" json:"fixed_limit,omitempty"`
-	// Origin is given only in an inventory, for a share of an ordinary job that was told to start.
-	Origin *ShareState_Origin `protobuf:"bytes,946,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Label is its order's. It is given only in an inventory.
 	Label         *StartLabel `protobuf:"bytes,1450,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3829,13 +3810,6 @@ func (x *ShareState) GetFixedLimit() bool {
 	return false
 }
 
-func (x *ShareState) GetOrigin() *ShareState_Origin {
-	if x != nil {
-		return x.Origin
-	}
-	return nil
-}
-
 func (x *ShareState) GetLabel() *StartLabel {
 	if x != nil {
 		return x.Label
@@ -4010,150 +3984,6 @@ func (x *Checked_Turn) GetTarget() uint64 {
 	return 0
 }
 
-// An Origin is as much of a StartShare as a restored cluster needs to take the share over.
-type ShareState_Origin struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Attempt  uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Restarts uint32                 `protobuf:"varint,2,opt,name=restarts,proto3" json:"restarts,omitempty"`
-	Window   *Window                `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
-	Limit    int64                  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Lead says that it was given the script.
-	Lead bool `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
-	// Recruit says that it joined a run that had started.
-	Recruit     bool   `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
-	FalseStarts uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
-	// Numbered is a lead's host list as it began, if its nodes have staged in. The rest are its order's.
-	Numbered      string   `protobuf:"bytes,8,opt,name=numbered,proto3" json:"numbered,omitempty"`
-	Lost          []uint64 `protobuf:"fixed64,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	Number        int32    `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
-	Array         uint64   `protobuf:"varint,12,opt,name=array,proto3" json:"array,omitempty"`
-	Account       string   `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
-	User          string   `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShareState_Origin) Reset() {
-	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShareState_Origin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShareState_Origin) ProtoMessage() {}
-
-func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShareState_Origin.ProtoReflect.Descriptor instead.
-func (*ShareState_Origin) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{36, 0}
-}
-
-func (x *ShareState_Origin) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetRestarts() uint32 {
-	if x != nil {
-		return x.Restarts
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetWindow() *Window {
-	if x != nil {
-		return x.Window
-	}
-	return nil
-}
-
-func (x *ShareState_Origin) GetLimit() int64 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetLead() bool {
-	if x != nil {
-		return x.Lead
-	}
-	return false
-}
-
-func (x *ShareState_Origin) GetRecruit() bool {
-	if x != nil {
-		return x.Recruit
-	}
-	return false
-}
-
-func (x *ShareState_Origin) GetFalseStarts() uint32 {
-	if x != nil {
-		return x.FalseStarts
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetNumbered() string {
-	if x != nil {
-		return x.Numbered
-	}
-	return ""
-}
-
-func (x *ShareState_Origin) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *ShareState_Origin) GetNumber() int32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetArray() uint64 {
-	if x != nil {
-		return x.Array
-	}
-	return 0
-}
-
-func (x *ShareState_Origin) GetAccount() string {
-	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *ShareState_Origin) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -4264,7 +4094,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xe3\x03\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xc5\x03\n" +
 	"\n" +
 	"StartShare\x12-\n" +
 	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x126\n" +
@@ -4281,9 +4111,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\x1e\n" +
 	"\n" +
-	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\x12\x13\n" +
-	"\x04lost\x18\x92\x04 \x03(\x06R\x04lost\x12\x17\n" +
-	"\x06number\x18\x93\x04 \x01(\x05R\x06number\"\x90\x02\n" +
+	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKeyJ\x06\b\x92\x04\x10\x93\x04J\x06\b\x93\x04\x10\x94\x04\"\x90\x02\n" +
 	"\n" +
 	"StartLabel\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4423,7 +4251,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xb2\x0e\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\x9c\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4474,30 +4302,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
-	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x12-\n" +
-	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x1a\xe3\x02\n" +
-	"\x06Origin\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
-	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
-	"\x06window\x18\x03 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\bR\x04lead\x12\x18\n" +
-	"\arecruit\x18\x06 \x01(\bR\arecruit\x12!\n" +
-	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\x12\x1a\n" +
-	"\bnumbered\x18\b \x01(\tR\bnumbered\x12\x12\n" +
-	"\x04lost\x18\n" +
-	" \x03(\x06R\x04lost\x12\x16\n" +
-	"\x06number\x18\v \x01(\x05R\x06number\x12\x14\n" +
-	"\x05array\x18\f \x01(\x04R\x05array\x12\x18\n" +
-	"\aaccount\x18\r \x01(\tR\aaccount\x12\x12\n" +
-	"\x04user\x18\x0e \x01(\tR\x04userJ\x04\b\t\x10\n" +
-	"\"U\n" +
+	"fixedLimit\x12-\n" +
+	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x03\"O\n" +
+	"\vPHASE_ENDED\x10\x03J\x06\b\xb2\a\x10\xb3\a\"O\n" +
 	"\x04Shed\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
@@ -4529,62 +4340,61 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(NodeStep)(0),             // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0),     // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),           // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),      // 4: tutti.wire.PrepareNodes
-	(*RenewStageIns)(nil),     // 5: tutti.wire.RenewStageIns
-	(*ScriptPart)(nil),        // 6: tutti.wire.ScriptPart
-	(*DismissNodes)(nil),      // 7: tutti.wire.DismissNodes
-	(*RunEpilogs)(nil),        // 8: tutti.wire.RunEpilogs
-	(*NodeSteps)(nil),         // 9: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),      // 10: tutti.wire.NodePrograms
-	(*Chore)(nil),             // 11: tutti.wire.Chore
-	(*ChoreTime)(nil),         // 12: tutti.wire.ChoreTime
-	(*ArmShare)(nil),          // 13: tutti.wire.ArmShare
-	(*Window)(nil),            // 14: tutti.wire.Window
-	(*StartShare)(nil),        // 15: tutti.wire.StartShare
-	(*StartLabel)(nil),        // 16: tutti.wire.StartLabel
-	(*LastOrder)(nil),         // 17: tutti.wire.LastOrder
-	(*Setting)(nil),           // 18: tutti.wire.Setting
-	(*Slices)(nil),            // 19: tutti.wire.Slices
-	(*Endpoint)(nil),          // 20: tutti.wire.Endpoint
-	(*Roster)(nil),            // 21: tutti.wire.Roster
-	(*ExtendShare)(nil),       // 22: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),      // 23: tutti.wire.ProlongShare
-	(*RenewFences)(nil),       // 24: tutti.wire.RenewFences
-	(*Renewal)(nil),           // 25: tutti.wire.Renewal
-	(*KillShare)(nil),         // 26: tutti.wire.KillShare
-	(*ForgetShares)(nil),      // 27: tutti.wire.ForgetShares
-	(*ReadClock)(nil),         // 28: tutti.wire.ReadClock
-	(*FromAgent)(nil),         // 29: tutti.wire.FromAgent
-	(*Trouble)(nil),           // 30: tutti.wire.Trouble
-	(*TroublesSaved)(nil),     // 31: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),      // 32: tutti.wire.CheckMachine
-	(*Checked)(nil),           // 33: tutti.wire.Checked
-	(*Receipt)(nil),           // 34: tutti.wire.Receipt
-	(*Knock)(nil),             // 35: tutti.wire.Knock
-	(*SignalShare)(nil),       // 36: tutti.wire.SignalShare
-	(*CueShare)(nil),          // 37: tutti.wire.CueShare
-	(*Greeting)(nil),          // 38: tutti.wire.Greeting
-	(*ShareState)(nil),        // 39: tutti.wire.ShareState
-	(*Shed)(nil),              // 40: tutti.wire.Shed
-	(*Progress)(nil),          // 41: tutti.wire.Progress
-	(*Checked_Turn)(nil),      // 42: tutti.wire.Checked.Turn
-	(*ShareState_Origin)(nil), // 43: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 44: tutti.wire.Visit
-	(*Task)(nil),              // 45: tutti.wire.Task
-	(*StartedKey)(nil),        // 46: tutti.wire.StartedKey
-	(*Meeting)(nil),           // 47: tutti.wire.Meeting
-	(*NodeList)(nil),          // 48: tutti.wire.NodeList
-	(*Place)(nil),             // 49: tutti.wire.Place
-	(Outcome)(0),              // 50: tutti.wire.Outcome
-	(*Signals)(nil),           // 51: tutti.wire.Signals
-	(*End)(nil),               // 52: tutti.wire.End
-	(Wish)(0),                 // 53: tutti.wire.Wish
+	(NodeStep)(0),         // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
+	(*RenewStageIns)(nil), // 5: tutti.wire.RenewStageIns
+	(*ScriptPart)(nil),    // 6: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),  // 7: tutti.wire.DismissNodes
+	(*RunEpilogs)(nil),    // 8: tutti.wire.RunEpilogs
+	(*NodeSteps)(nil),     // 9: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),  // 10: tutti.wire.NodePrograms
+	(*Chore)(nil),         // 11: tutti.wire.Chore
+	(*ChoreTime)(nil),     // 12: tutti.wire.ChoreTime
+	(*ArmShare)(nil),      // 13: tutti.wire.ArmShare
+	(*Window)(nil),        // 14: tutti.wire.Window
+	(*StartShare)(nil),    // 15: tutti.wire.StartShare
+	(*StartLabel)(nil),    // 16: tutti.wire.StartLabel
+	(*LastOrder)(nil),     // 17: tutti.wire.LastOrder
+	(*Setting)(nil),       // 18: tutti.wire.Setting
+	(*Slices)(nil),        // 19: tutti.wire.Slices
+	(*Endpoint)(nil),      // 20: tutti.wire.Endpoint
+	(*Roster)(nil),        // 21: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 22: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),  // 23: tutti.wire.ProlongShare
+	(*RenewFences)(nil),   // 24: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 25: tutti.wire.Renewal
+	(*KillShare)(nil),     // 26: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 27: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 28: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 29: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 30: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 31: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 32: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 33: tutti.wire.Checked
+	(*Receipt)(nil),       // 34: tutti.wire.Receipt
+	(*Knock)(nil),         // 35: tutti.wire.Knock
+	(*SignalShare)(nil),   // 36: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 37: tutti.wire.CueShare
+	(*Greeting)(nil),      // 38: tutti.wire.Greeting
+	(*ShareState)(nil),    // 39: tutti.wire.ShareState
+	(*Shed)(nil),          // 40: tutti.wire.Shed
+	(*Progress)(nil),      // 41: tutti.wire.Progress
+	(*Checked_Turn)(nil),  // 42: tutti.wire.Checked.Turn
+	(*Visit)(nil),         // 43: tutti.wire.Visit
+	(*Task)(nil),          // 44: tutti.wire.Task
+	(*StartedKey)(nil),    // 45: tutti.wire.StartedKey
+	(*Meeting)(nil),       // 46: tutti.wire.Meeting
+	(*NodeList)(nil),      // 47: tutti.wire.NodeList
+	(*Place)(nil),         // 48: tutti.wire.Place
+	(Outcome)(0),          // 49: tutti.wire.Outcome
+	(*Signals)(nil),       // 50: tutti.wire.Signals
+	(*End)(nil),           // 51: tutti.wire.End
+	(Wish)(0),             // 52: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -4603,7 +4413,7 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
 	31, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	44, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	43, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
 	37, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
 	23, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
@@ -4619,17 +4429,17 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	4,  // 29: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
 	16, // 30: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
 	15, // 31: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	45, // 32: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	44, // 32: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	14, // 33: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	18, // 34: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	46, // 35: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
-	47, // 36: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	45, // 35: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
+	46, // 36: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	19, // 37: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
 	20, // 38: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	48, // 39: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	49, // 40: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	47, // 39: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	48, // 40: tutti.wire.Roster.places:type_name -> tutti.wire.Place
 	25, // 41: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	50, // 42: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	49, // 42: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
 	17, // 43: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
 	38, // 44: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
 	39, // 45: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
@@ -4643,25 +4453,23 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	6,  // 53: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
 	15, // 54: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
 	42, // 55: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	45, // 56: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	44, // 56: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
 	39, // 57: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
 	20, // 58: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	51, // 59: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	50, // 59: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
 	41, // 60: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
 	2,  // 61: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	50, // 62: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	49, // 62: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
 	20, // 63: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	52, // 64: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	51, // 64: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
 	40, // 65: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	53, // 66: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	43, // 67: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	16, // 68: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
-	14, // 69: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	52, // 66: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	16, // 67: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4704,7 +4512,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1944,8 +1944,7 @@ type JobNews struct {
 	// Midway, from the parent, brackets the messages of one change to many workflows. A child runs no pass
 	// from a true to the next false, as long as the true is repeated. One that starts no jobs may ignore it.
 	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
-	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
-	// once its own have all been heard, or have surely stopped, and says so then even if it was not asked.
+	// Fenced, from a child, is true as it begins an epoch, and false once all that earlier ones started has surely stopped.
 	Fenced *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
 	// Last is the sender's latest id, and heard the latest that it was ever told of the receiver's. Either may be left out.
 	Last  uint64 `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
@@ -4827,9 +4826,6 @@ type Remnant struct {
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Part is unset if the child does not know the attempt.
 	Part *Part `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
-	// Tasks match the part's pieces, if it was armed and the question has with_tasks.
-	Tasks     []*Task `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	WithTasks bool    `protobuf:"varint,700,opt,name=with_tasks,json=withTasks,proto3" json:"with_tasks,omitempty"`
 	// Name is the job's, if the child has it.
 	Name          string `protobuf:"bytes,1450,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4885,20 +4881,6 @@ func (x *Remnant) GetPart() *Part {
 		return x.Part
 	}
 	return nil
-}
-
-func (x *Remnant) GetTasks() []*Task {
-	if x != nil {
-		return x.Tasks
-	}
-	return nil
-}
-
-func (x *Remnant) GetWithTasks() bool {
-	if x != nil {
-		return x.WithTasks
-	}
-	return false
 }
 
 func (x *Remnant) GetName() string {
@@ -5822,15 +5804,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x1a:\n" +
 	"\fClassesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"~\n" +
 	"\aRemnant\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
-	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12&\n" +
-	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1e\n" +
-	"\n" +
-	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks\x12\x13\n" +
-	"\x04name\x18\xaa\v \x01(\tR\x04name\"F\n" +
+	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x13\n" +
+	"\x04name\x18\xaa\v \x01(\tR\x04nameJ\x04\b\x04\x10\x05J\x06\b\xbc\x05\x10\xbd\x05\"F\n" +
 	"\n" +
 	"StartedKey\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
@@ -6020,16 +5999,15 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	59, // 82: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
 	60, // 83: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
 	6,  // 84: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	63, // 85: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	53, // 86: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	70, // 87: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	55, // 88: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	71, // 89: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	53, // 85: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	70, // 86: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	55, // 87: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	71, // 88: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
