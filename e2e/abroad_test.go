@@ -289,7 +289,9 @@ func TestARestoredHostWaitsForItsAdminAndNothingRunsAgainByItself(t *testing.T) 
 	road.Cut.Store(false)
 	coast.sh.shows(coast.run(0, "partner", "list"), "paused")
 	coast.run(0, "partner", "resume", "home")
-	job := home.await(id, "the hold", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
+	job := home.await(id, "the hold", func(job *tuttiv1.Job) bool {
+		return job.Summary.State != tuttiv1.State_STATE_RUNNING && job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	})
 	home.sh.shows(job.Summary.Reason, "restored")
 	if runs := home.read("runs") + coast.read("runs"); strings.Count(runs, "run") != 2 {
 		t.Errorf("it ran again: %v", job)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -184,10 +183,13 @@ func TestGoingOnFromOneOldDiskGivesNoIDTwice(t *testing.T) {
 	}
 }
 
-func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
+func TestAJobThatOnlyLostDisksKnewOfHasItsGraceOnNodesThatAreBusyAndNotDown(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	s.terminate("ash-replica-3")
-	lost := s.running(s.spec(1, time.Hour, "sleep 1000")).Summary.Id
+	spec := s.spec(1, time.Hour, "trap 'echo > saving; until [ -e saved ]; do sleep 0.1; done; exit 1' TERM; echo > up; sleep 1000 & wait")
+	spec.Grace = new(300.0)
+	lost := s.running(spec).Summary.Id
+	s.read("up")
 	for _, n := range []string{"1", "2"} {
 		s.terminate("ash-replica-" + n)
 		check(t, os.RemoveAll(s.process("ash-replica-"+n).Data()))
@@ -199,15 +201,21 @@ func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
 	}
 	wide := s.submit(simulated(4, time.Hour, "ash")).Id
 	sh.run(0, "restart")
-	if class := must(s.client.Status(s.ctx, "ash"))(t).Classes[0]; class.Busy != 1 || class.Down != 0 {
-		t.Errorf("its nodes are %v", class)
-	}
+	s.read("saving")
+	s.eventually("all nodes to be busy, and none down", func() bool {
+		status, err := s.client.Status(s.ctx, "ash")
+		return err == nil && status.Classes[0].Busy == 4 && status.Classes[0].Down == 0
+	})
 	sh.run(0, "credential", "ann")
 	if _, err := s.open(filepath.Join(sh.home, "ann.pem")).Cancel(s.ctx, lost); err == nil {
-		t.Error("a user has cancelled a job whose owner nobody knows")
+		t.Error("a user has cancelled another's job")
 	}
-	sh.shows(sh.run(0, "cancel", fmt.Sprint(lost)), "cancelled")
+	if job := must(s.client.Peek(s.ctx, wide))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
+		t.Errorf("beside a live script, a job for every node is %v", job.Summary)
+	}
+	s.touch("saved")
 	s.await(wide, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	sh.shows(s.finish(lost, tuttiv1.State_STATE_FAILED).Summary.Reason, "lost in a restore")
 }
 
 // restoreOnMounts restores site.zip while some folders are mount points, with some options.
