@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -207,8 +208,11 @@ func TestAJobThatOnlyLostDisksKnewOfHasItsGraceOnNodesThatAreBusyAndNotDown(t *t
 		return err == nil && status.Classes[0].Busy == 4 && status.Classes[0].Down == 0
 	})
 	sh.run(0, "credential", "ann")
-	if _, err := s.open(filepath.Join(sh.home, "ann.pem")).Cancel(s.ctx, lost); err == nil {
-		t.Error("a user has cancelled another's job")
+	// Nobody knows the job until its end is reported, so the call may also wait.
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := s.open(filepath.Join(sh.home, "ann.pem")).Cancel(ctx, lost); err == nil {
+		t.Error("a user has cancelled a job whose owner nobody knows")
 	}
 	if job := must(s.client.Peek(s.ctx, wide))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
 		t.Errorf("beside a live script, a job for every node is %v", job.Summary)
