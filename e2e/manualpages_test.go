@@ -48,7 +48,7 @@ var readings = map[string]reading{
 		after:   "ls site/{site,roster}.toml site/processes/{parent-replica-1,basalt-replica-3,basalt-agent-2}",
 	},
 	"docs/node-programs.md": {
-		notRun:  map[string]string{"#!/bin/sh -e\nipmitool": needsMachines},
+		notRun:  map[string]string{"#!/bin/sh -e\nipmitool": needsMachines, "mkdir -p /shared": isExcerpt},
 		ownSite: true,
 		swap:    map[string]string{"/etc/tutti": "{home}", "/scratch": "{home}/scratch"},
 	},

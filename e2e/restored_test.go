@@ -200,13 +200,13 @@ func TestAJobThatOnlyLostDisksKnewOfHasItsGraceOnNodesThatAreBusyAndNotDown(t *t
 		check(t, replica.Start())
 		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
 	}
-	wide := s.submit(simulated(4, time.Hour, "ash")).Id
-	sh.run(0, "restart")
 	s.read("saving")
+	sh.run(0, "restart")
 	s.eventually("all nodes to be busy, and none down", func() bool {
 		status, err := s.client.Status(s.ctx, "ash")
 		return err == nil && status.Classes[0].Busy == 4 && status.Classes[0].Down == 0
 	})
+	wide := s.submit(simulated(4, time.Hour, "ash")).Id
 	sh.run(0, "credential", "ann")
 	// Nobody knows the job until its end is reported, so the call may also wait.
 	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
