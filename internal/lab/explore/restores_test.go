@@ -72,3 +72,7 @@ func TestATaskWaitsForItsOwnerIfARestoreHasLostTheArrayThatItNeeds(t *testing.T)
 }
 
 func TestARestoredHostsParentTakesWordOfAGuestsOldPiece(t *testing.T) { wantPass(t, 0xc1520000000090) }
+
+func TestAWorkflowThatARestoreLacksHasNotEndedWhileItRunsAtAPartner(t *testing.T) {
+	wantPass(t, 64196085909178191)
+}

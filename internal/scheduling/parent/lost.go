@@ -42,7 +42,7 @@ func (p *Parent) archiveLost() {
 			continue
 		}
 		last := lastAttempt(found)
-		if more && !isWhole(last) {
+		if (more || len(s.row.Groups) > 0 && slices.ContainsFunc(last, mayBeAbroad)) && !isWhole(last) {
 			continue
 		}
 		if job := p.describeLost(id, last); job != nil {
@@ -76,6 +76,12 @@ func lastAttempt(found []*oldAttempt) []*oldAttempt {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(found), func(a *oldAttempt) bool { return a.report.Attempt != cmp.Or(lastRun, last) })
+}
+
+// mayBeAbroad reports whether an attempt is this site's own, and may have a piece at a partner's.
+func mayBeAbroad(a *oldAttempt) bool {
+	part := a.remnant.GetPart()
+	return part.GetOrder() != nil && part.AllPieces > 0
 }
 
 // isWhole reports whether every piece of an attempt is known to have been found. A guest's parts do not count those.
