@@ -104,3 +104,8 @@ func (h *history) outdated(j *job, a *attempt) bool {
 		return f.Backup != nil && own && a.firstStart <= f.At+window+lag && f.At+f.For <= a.lastEnd
 	})
 }
+
+// stoppedForARestore reports whether such an attempt had been told to stop by some time.
+func (h *history) stoppedForARestore(j *job, a *attempt, by float64) bool {
+	return h.outdated(j, a) && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Outcome == record.Requeued && or(run.Told, endOf(run)) <= by })
+}

@@ -159,7 +159,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		ended := a.lastEnd < r.now-cleanUp
 		inFull = inFull || !ended
 		// A workflow that is stopped to run again counts for the time that it has had, and in full once more.
-		recalled := j.workflow && (j.recalledBy(a, r.now+lag) || a.preemptedAt() <= r.now+lag || j.stillYields(a, r.now+lag))
+		recalled := j.workflow && (j.recalledBy(a, r.now+lag) || a.preemptedAt() <= r.now+lag || j.stillYields(a, r.now+lag) || r.stoppedForARestore(j, a, r.now+lag))
 		light, heavy := r.portions(r.cluster, j, a)
 		if a.lastEnd < r.now+lag || recalled {
 			u.most += heavy * nodes * (min(a.lastEnd, r.now+lag) - a.firstStart + lag)

@@ -76,3 +76,7 @@ func TestARestoredHostsParentTakesWordOfAGuestsOldPiece(t *testing.T) { wantPass
 func TestAWorkflowThatARestoreLacksHasNotEndedWhileItRunsAtAPartner(t *testing.T) {
 	wantPass(t, 64196085909178191)
 }
+
+func TestAWorkflowInARestoresGraceCountsAsOneThatIsRequeued(t *testing.T) {
+	wantPass(t, 21425083587643301)
+}
