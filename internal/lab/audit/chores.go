@@ -163,6 +163,8 @@ func (h *history) follow(s *nodeStory, node string, u *use) (wrong string) {
 		return ""
 	case u.kind == runUse && u.from > s.prologFrom+blur && !own(s.prolog):
 		wrong = "with no fresh prolog of its own"
+	case u.kind == runUse && own(s.prolog) && s.untidy != nil && s.untidy.kind == runUse && h.wentDown(node, s.prolog.from, u.from):
+		wrong = "with no prolog since it went down"
 	case u.kind == runUse && h.stagesIn(u) && !own(s.stage):
 		wrong = "with no stage-in"
 	case u.kind == prologUse && h.rejoins(s.untidy, node, u):
@@ -179,6 +181,13 @@ func (h *history) follow(s *nodeStory, node string, u *use) (wrong string) {
 	return wrong
 }
 
+// wentDown reports whether a node failed or its machine died between two times.
+func (h *history) wentDown(node string, from, until float64) bool {
+	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return (f.How == "" || f.How == trace.Die) && from < f.At && f.At < until-blur && slices.Contains(expand(f.NodeDown), node)
+	})
+}
+
 // replacesNodes reports whether a use is a run that may take its node back, in place of another that it has lost.
 func (h *history) replacesNodes(u *use) bool {
 	j := h.byID[u.id]
@@ -192,8 +201,12 @@ func (h *history) rejoins(last *use, node string, prolog *use) bool {
 	if last == nil || last.id != prolog.id {
 		return false
 	}
+	keptUp := func(u record.Upkeep) bool {
+		names := u.Hosts() == last.cluster || slices.Contains(expand(u.Hosts()), node)
+		return u.Cluster == last.cluster && names && u.Sent <= prolog.from && (u.Replied >= last.from || u.Answer == record.Unknown)
+	}
 	struck := h.faults.on(&record.Run{Cluster: last.cluster, Nodes: node}).during(last.from-lag, prolog.from, silent|nodeLost, []string{last.cluster})
-	return struck || last.attempt == prolog.attempt && (last.kind != runUse && !last.ok || len(h.Upkeep) > 0)
+	return struck || last.attempt == prolog.attempt && (last.kind != runUse && !last.ok || slices.ContainsFunc(h.Upkeep, keptUp))
 }
 
 // stagesIn reports whether all the pieces that a run may be of have a stage-in.
