@@ -60,10 +60,14 @@ func (h *history) checkNamed(v *Verdict, j *job, expired map[*job]float64) {
 	}
 }
 
-// leftItsArray returns when a restored parent lost a task's array, or never. It rebuilds the task as a job of no array.
+// leftItsArray returns when a restored scheduler lost a task's array, or never. It rebuilds the task as a job of no array.
 func (h *history) leftItsArray(task *job) float64 {
-	if !task.workflow || task.submit.Array == "" {
+	if task.submit.Array == "" {
 		return never
 	}
-	return h.parentForgot(task.parents()[0], task.sent(), task.submit.Replied)
+	owner := task.submit.Pieces[0].Cluster
+	if task.workflow {
+		owner = task.parents()[0]
+	}
+	return h.parentForgot(owner, task.sent(), task.submit.Replied)
 }
