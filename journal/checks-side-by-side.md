@@ -29,3 +29,16 @@ The fence is the floor. The quick tier takes 73 s on four cores, with no result 
 Every step that opens ports first had a network with only loopback. Open MPI's own launcher refuses to start there, so the MPI tests stay on the machine's.
 
 On fewer than 32 cores, or without root, the lanes take turns. On fewer than 8 the outside check is counted as skipped, since its load alone needs five.
+
+## Simulations first
+
+Later the explorer's tests became the longest step, which nobody had seen, since `go test ./...` prints only at its end. Most play one seed, and they ran in turn: 24 minutes on crowded cores, with 1.4 cores busy. They now run side by side.
+
+They also shared ten cores with the tests of real processes, which judge time. So the packages that run in virtual time now go first, in one pool of cores with the linters and the model. The README's command then finds their results in Go's cache.
+
+**No run of the outside check is safe beside other work.** With the other 24 cores full, the host kept 12% of the machine's time, and three rules on the speed of answers failed just where its probe saw stalls. With the other work confined to 12 cores it passed.
+
+**Two tests were wrong,** and showed it only on crowded cores:
+
+- The fence's test took 100 ticks of 0.1 s to last under 20 s. They took 21. It now measures the ticks. Our first repair split them at the freeze, and failed a full run too: one tick had read the clock before the freeze, and was written after it.
+- A mock of the API slept under its lock, so the client's tries queued up behind each other.
