@@ -1,7 +1,10 @@
 package explore
 
 import (
+	"cmp"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -10,10 +13,19 @@ import (
 func failureOf(t *testing.T, seed uint64, words string) error {
 	t.Helper()
 	t.Parallel()
-	for timing := range uint64(150) {
-		r := newRun(seed)
-		r.timing = timing
-		switch err := r.result(nil).Err; {
+	const timings = 150
+	for first, batch := 0, runtime.GOMAXPROCS(0); first < timings; first += batch {
+		failures := make([]error, min(batch, timings-first))
+		var all sync.WaitGroup
+		for i := range failures {
+			all.Go(func() {
+				r := newRun(seed)
+				r.timing = uint64(first + i)
+				failures[i] = r.result(nil).Err
+			})
+		}
+		all.Wait()
+		switch err := cmp.Or(failures...); {
 		case err == nil:
 		case strings.Contains(err.Error(), words):
 			return err
