@@ -55,6 +55,13 @@ In return one rule covers every kind of job, on both kinds of restore.
 
 G24 was a wrong reason and a wrong judge. The task waited for an array that the restore had lost, as it should, but said that it could never start. A second restore can bring that array back, so it now says that it is lost.
 
+## Two seeds that still fail (E103)
+
+Of about 500 fresh seeds with a restore, these two remain. The second one's panic ended the last batch at 194 of 400.
+
+- **4672517667474000111.** A workflow is cancelled at its home while its host's parent is lost. It runs 12 s more, until the restore stops it, but its home's bill ends at the cancel.
+- **0x49100000864945** makes the judge panic. The trace knows a singleton by its comment, which a lost job's record lacks. So `record/finals.go` takes it for the job whose name it shares.
+
 ## What no rule can mend
 
 **E7.** A workflow that waited, a finished one's bill and a reservation are only in the parent's log. Take two sites with one backup, of which only the first makes a reservation far ahead or a held workflow before its disks burn.
