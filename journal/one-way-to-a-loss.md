@@ -1,6 +1,6 @@
 # No loss stands before its evidence is in
 
-This closes G6, G12, T28-7, 5700, and the half of G10 that is about stage-ins. Model testers found them on real processes, and the explorer then found four more with scripts.
+This closes G6, T28-7, 5700, and the half of G10 that is about stage-ins. It narrows G12 to S1, which [the explorer found later](scripts-in-the-simulator.md). Model testers found them on real processes, and the explorer then found four more with scripts.
 
 **The problem.** Each was a second way to a verdict, which passed by a check that the usual way made.
 
