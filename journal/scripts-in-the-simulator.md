@@ -20,7 +20,7 @@ None of the others was built. The agent's side of a watchdog and of a prolog, wh
 
 ## Coverage
 
-Each column is the share of statements that `tutti explore --seeds 180` and `tutti explore --slurm --seeds 20` reach together, in a build with `-cover`. Afterwards a third of the 180 have scripts.
+Each column is the share of statements that `tutti explore --seeds 180` and `tutti explore --slurm --seeds 20` reach together, in a build with `-cover`. Afterwards a third of the 180 have scripts. That was the default for a while, and is no longer: with scripts the audit does not judge every end, so those seeds were judged less strictly than before. `--scripts` asks for them.
 Other work changed the same packages in between, and a restore no longer adopts runs, so not all of the gain is due to scripts.
 
 | Code | Before | After |

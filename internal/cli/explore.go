@@ -44,7 +44,7 @@ func newExploreCommand() *cobra.Command {
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to play at once")
 	flags.IntVar(&f.failures, "max-failures", 10, "stop after this many seeds have failed")
 	flags.BoolVar(&f.slurm, "slurm", false, "play sites whose clusters keep their own Slurm, against a model of it")
-	flags.BoolVar(&f.scripts, "scripts", false, "give every job scripts, on simulated machines, as a third of the mixed seeds do")
+	flags.BoolVar(&f.scripts, "scripts", false, "give every job scripts, on simulated machines")
 	flags.StringVar(&f.profile, "cpu-profile", "", "write a Go CPU profile to `FILE`")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "first")
@@ -95,7 +95,7 @@ func (f *exploreFlags) sweep(cmd *cobra.Command) error {
 	var total exploreTally
 	seeds := explore.InARow(f.first, f.seeds)
 	if !cmd.Flags().Changed("first") && !f.slurm {
-		seeds = explore.WithScripts(explore.Mixed(seeds), 1.0/3)
+		seeds = explore.Mixed(seeds)
 	}
 	if f.scripts {
 		seeds = explore.WithScripts(seeds, 1)
