@@ -15,7 +15,7 @@ type layout struct {
 	kindOf      map[string]int
 	kinds       map[string][]record.Kind
 	nodeTimeout float64
-	// slurms has the clusters that keep their own. The record has no holds of theirs, and their order is Slurm's.
+	// slurms has the clusters that keep their own. Their holds are not judged, and their order is Slurm's.
 	slurms []string
 }
 

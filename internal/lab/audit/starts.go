@@ -42,8 +42,16 @@ func (h *history) checkStarts(v *Verdict) {
 			h.checkHold(v, j, hold)
 		}
 	}
-	v.Checked = attempts + len(h.Holds)
-	v.Detail = fmt.Sprintf("%d joint starts, %d partial starts, %d holds", attempts-lone, lone, len(h.Holds))
+	var holds int
+	for _, hold := range h.Holds {
+		if slices.Contains(h.slurms, hold.Cluster) {
+			v.skip("the release of holds in a cluster's own Slurm")
+		} else {
+			holds++
+		}
+	}
+	v.Checked = attempts + holds
+	v.Detail = fmt.Sprintf("%d joint starts, %d partial starts, %d holds", attempts-lone, lone, holds)
 }
 
 // checkShown checks that the start which a client was promised had been agreed.
