@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
@@ -200,6 +202,12 @@ func TestAJobThatOnlyLostDisksKnewOfHasItsGraceOnNodesThatAreBusyAndNotDown(t *t
 		check(t, replica.Start())
 		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
 	}
+	// It comes as the replicas return. If its first try has no answer, it may wait until the old run has ended.
+	var early errgroup.Group
+	early.Go(func() error {
+		_, err := s.client.Submit(s.ctx, s.spec(4, time.Hour, "[ -e saved ] || touch beside"))
+		return err
+	})
 	s.read("saving")
 	sh.run(0, "restart")
 	s.eventually("all nodes to be busy, and none down", func() bool {
@@ -218,7 +226,11 @@ func TestAJobThatOnlyLostDisksKnewOfHasItsGraceOnNodesThatAreBusyAndNotDown(t *t
 		t.Errorf("beside a live script, a job for every node is %v", job.Summary)
 	}
 	s.touch("saved")
+	check(t, early.Wait())
 	s.await(wide, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	if _, err := os.Stat(filepath.Join(s.work, "beside")); err == nil {
+		t.Error("a job that came as the replicas returned started beside the old script")
+	}
 	sh.shows(s.finish(lost, tuttiv1.State_STATE_FAILED).Summary.Reason, "lost in a restore")
 }
 
