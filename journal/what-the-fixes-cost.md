@@ -76,3 +76,14 @@ target 5303: waits 1.002 1.13 0.995 0.959, lost 0.94 1.6, late 0/3414, notice 13
 target 5304: waits 0.989 1.018 1.082 0.971, lost 0.13 0.85, late 3/3504, notice 136, error 253
 target 5305: waits 0.999 0.925 0.995 0.962, lost 0.42 1.2, late 0/3889, notice 163, error 359
 ```
+
+## Epochs, waiting epilogs and ordered stops
+
+These changes add about 10,000 lines to the program, so we timed its turnover before and after them. The load keeps 6,000 two-part workflows of no length unfinished for 15 s, on two clusters of 2,000 simulated nodes. The runs took turns on an idle machine with 32 cores.
+
+| Commit | Workflows finished a second |
+| --- | --- |
+| 7bc4224b | 3,101, 3,591 and 3,476 |
+| 5b22ad7b | 3,241, 3,674 and 3,407 |
+
+The difference is inside the noise. The load has no epilogs, scripts or restores, so it shows only that others do not pay for those.

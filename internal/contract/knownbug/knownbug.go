@@ -1,5 +1,5 @@
-// Package knownbug marks a test that shows a bug which is still open. The README
-// describes each.
+// Package knownbug marks a test that shows a bug which is still open, or a limit. The README
+// describes each bug, and the manual each limit.
 package knownbug
 
 import "testing"
