@@ -42,3 +42,8 @@ They also shared ten cores with the tests of real processes, which judge time. S
 
 - The fence's test took 100 ticks of 0.1 s to last under 20 s. They took 21. It now measures the ticks. Our first repair split them at the freeze, and failed a full run too: one tick had read the clock before the freeze, and was written after it.
 - A mock of the API slept under its lock, so the client's tries queued up behind each other.
+
+A third was wrong on quiet cores too, once in a full run and never in 3,600 repeats. In the mock of the API every replica said that it led. So after a stall of 200 ms the client took another for the new leader, and rightly sent its cancel again, which the test counted.
+Only the first replica now leads there. A test with a slow leader fails with the old mock.
+
+With nothing else running, a full run takes 22 minutes: 6.5 for the first steps, 5 for the outside check, and 10 for `e2e`. The fence's 17 run beside those. The aim of 15 needs the tests that sleep to move into virtual time.

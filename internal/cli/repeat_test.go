@@ -18,7 +18,7 @@ import (
 func TestAFullQuotaAfterACommandWithNoAnswerIsUnknown(t *testing.T) {
 	var code atomic.Uint32
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(call apitest.Call) (proto.Message, error) {
 		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok && request.Recall {
 			return nil, connect.NewError(connect.CodeNotFound, "none")
 		}
@@ -43,7 +43,7 @@ func TestAFullQuotaAfterACommandWithNoAnswerIsUnknown(t *testing.T) {
 
 func TestACommandsOriginIsWhatWasTyped(t *testing.T) {
 	var origin atomic.Uint64
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(call apitest.Call) (proto.Message, error) {
 		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok {
 			origin.Store(request.Origin)
 			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001}}, nil
@@ -84,7 +84,7 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestASlowStandardInputIsNoOutage(t *testing.T) {
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(call apitest.Call) (proto.Message, error) {
 		if _, ok := call.Request.(*tuttiv1.SubmitRequest); ok {
 			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001}}, nil
 		}
@@ -100,7 +100,7 @@ func TestASlowStandardInputIsNoOutage(t *testing.T) {
 func TestSubmitFailsWithAJobThatHasFailedWithoutStarting(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	for start, want := range map[float64]int{0: exitJobFailed, 1e9: 0} {
-		t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(apitest.Call) (proto.Message, error) {
+		t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(apitest.Call) (proto.Message, error) {
 			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001, State: tuttiv1.State_STATE_FAILED, Start: start}}, nil
 		}).Credential)
 		for _, flags := range []string{"", "--quiet", "--json"} {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestWaitForAStartCountsAnEarlierAttempt(t *testing.T) {
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(call apitest.Call) (proto.Message, error) {
 		id := call.Request.(*tuttiv1.GetRequest).Id
 		state := map[uint64]tuttiv1.State{1001: tuttiv1.State_STATE_PENDING, 2001: tuttiv1.State_STATE_CANCELLED}[id]
 		history := []*tuttiv1.Event{{Text: "started on b1"}, {Text: "requeued: b1 fell silent"}}
@@ -28,7 +28,7 @@ func TestWaitForAStartCountsAnEarlierAttempt(t *testing.T) {
 
 func TestWaitSaysOnceThatItsJobIsHeld(t *testing.T) {
 	var looks atomic.Int32
-	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(apitest.Call) (proto.Message, error) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.StartWithLeaders(t, func(apitest.Call) (proto.Message, error) {
 		job := &tuttiv1.Summary{Id: 1001, State: tuttiv1.State_STATE_PENDING}
 		if look := looks.Add(1); look > 4 {
 			job.State = tuttiv1.State_STATE_COMPLETED

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/lab/apitest"
 )
 
@@ -30,6 +32,25 @@ func TestScancelEndsOnlyWhatIsNamed(t *testing.T) {
 		if slices.Sort(r.cancelled); !slices.Equal(r.cancelled, want) {
 			t.Errorf("scancel %s cancelled %v, want %v", options, r.cancelled, want)
 		}
+	}
+}
+
+func TestScancelSendsNothingTwiceToASlowLeader(t *testing.T) {
+	r := newRig(t, mixedQueue()...)
+	r.refuse = func(call apitest.Call) error {
+		if _, cancels := call.Request.(*tuttiv1.CancelRequest); cancels && call.Replica == 1 {
+			r.mu.Unlock()
+			time.Sleep(500 * time.Millisecond) // The client then asks the others whether they lead.
+			r.mu.Lock()
+		}
+		return nil
+	}
+	r.prints("scancel 2001")
+	time.Sleep(500 * time.Millisecond) // A try that was given up would end now.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Equal(r.cancelled, []uint64{2001}) {
+		t.Errorf("it cancelled %v", r.cancelled)
 	}
 }
 

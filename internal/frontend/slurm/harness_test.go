@@ -43,7 +43,7 @@ type rig struct {
 
 func newRig(t *testing.T, jobs ...*tuttiv1.Summary) *rig {
 	r := &rig{T: t, jobs: jobs, nodes: nodeSets, paths: &tuttiv1.Paths{Dir: "/home/ann"}}
-	t.Setenv(pki.CredentialEnv, apitest.Start(t, r.answer).Credential)
+	t.Setenv(pki.CredentialEnv, apitest.StartWithLeaders(t, r.answer).Credential)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	return r
 }

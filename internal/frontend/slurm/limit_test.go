@@ -12,7 +12,7 @@ import (
 
 func TestScontrolUpdatesATimeLimit(t *testing.T) {
 	r, limits := newRig(t), make(chan float64, 10)
-	t.Setenv(pki.CredentialEnv, apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+	t.Setenv(pki.CredentialEnv, apitest.StartWithLeaders(t, func(call apitest.Call) (proto.Message, error) {
 		switch request := call.Request.(type) {
 		case *tuttiv1.GetRequest:
 			spec := &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Cluster: "basalt"}}}

@@ -29,7 +29,7 @@ func (r *rig) cancels(options string, want ...uint64) {
 
 // intercept lets a test answer some calls before the rig does.
 func (r *rig) intercept(answer func(request proto.Message) proto.Message) {
-	r.Setenv(pki.CredentialEnv, apitest.Start(r.T, func(call apitest.Call) (proto.Message, error) {
+	r.Setenv(pki.CredentialEnv, apitest.StartWithLeaders(r.T, func(call apitest.Call) (proto.Message, error) {
 		r.mu.Lock()
 		response := answer(call.Request)
 		r.mu.Unlock()

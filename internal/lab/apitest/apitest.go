@@ -51,6 +51,17 @@ func Start(t testing.TB, answer func(Call) (proto.Message, error)) *Site {
 	})
 }
 
+// StartWithLeaders is like Start, but only each group's first replica says that it leads. Where all do, a client
+// whose call is slow takes another for the new leader, and sends the call again.
+func StartWithLeaders(t testing.TB, answer func(Call) (proto.Message, error)) *Site {
+	return Start(t, func(call Call) (proto.Message, error) {
+		if call.Replica != 1 && proto.Equal(call.Request, &tuttiv1.StatusRequest{}) {
+			return nil, connect.NewError(connect.CodeUnavailable, "this replica does not lead")
+		}
+		return answer(call)
+	})
+}
+
 func oneByOne(call Call, r *tuttiv1.ChangeRequest, answer func(Call) (proto.Message, error)) (proto.Message, error) {
 	response := &tuttiv1.ChangeResponse{}
 	if r.Step != 0 && jobspec.Withdraws(r) {
