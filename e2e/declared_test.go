@@ -2,12 +2,9 @@ package e2e
 
 import (
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // failsOnce exits with 75 in its first run.
@@ -54,25 +51,4 @@ func TestAGuestsExitMeansWhatItsOwnerHasSaid(t *testing.T) {
 	home.await(id, "the service's end", farPieceHasEnded)
 	home.touch("done")
 	home.finish(id, tuttiv1.State_STATE_COMPLETED)
-}
-
-func TestAnArrayIsHeldAfterQuickFailuresInARowOnOneNode(t *testing.T) {
-	forJobAndWorkflow(t, func(t *testing.T, others []string) {
-		s := newSiteFrom(t, machinesSite)
-		// One task runs at a time, and so on the same node. Only the others' nodes are left untried.
-		spec := s.spec(1, time.Minute, append([]string{"[ -e mounted ] || { echo $SLURMD_NODENAME >> log; exit 1; }"}, others...)...)
-		spec.Array = &tuttiv1.Array{Indices: "1-30", Throttle: 1}
-		array := s.submit(spec).Id
-		last := jobspec.TaskID(array, 29)
-		held := s.await(last, "a hold", func(job *tuttiv1.Job) bool {
-			return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || job.Ended != 0
-		})
-		failed := s.awaitLog(6)
-		if !strings.Contains(held.Summary.Reason, "in a row failed at once on "+failed[5]) || len(failed) != 6 {
-			t.Fatalf("tasks failed on %v, and the last is %v", failed, held.Summary)
-		}
-		s.touch("mounted")
-		s.typed(fmt.Sprint("tutti release ", array))
-		s.finish(jobspec.TaskID(array, 6), tuttiv1.State_STATE_COMPLETED)
-	})
 }

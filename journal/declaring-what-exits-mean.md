@@ -11,7 +11,7 @@ This is about E1, E3, E11, E14, E18, E24, E91, F25, T26-7 and T28-4. A model wro
 | `retry_on`, `retries` | A listed code saves the same request as `tutti requeue`, before the attempt is judged. So arrays, deadlines, fences, late word, Slurm and partners need no new state. It also takes the place of a hold for a cut that was seen |
 | `service_exit = "ignore"` | The watchdog reports the exit as one with 0, so no scheduler knows of the setting |
 | `service_exit = "fail"` | The parent leaves out its doubt about the last 0.25 s |
-| An array's hold | Six quick failures in a row on one node hold the tasks that have not begun, once |
+| An array's hold | Six quick failures in a row on one node held the tasks that had not begun, once. It was removed: see the end |
 
 | Option | Why not |
 | --- | --- |
@@ -30,7 +30,7 @@ An array that fails at once, and has met no more than half of the nodes that sui
 | E1 | The script exited with 0, and its machine died or was cut off before any other could learn that | The machine died a moment before the exit | It runs again | `no_requeue` holds it |
 | E11 | The script failed because packets were lost between two probes, or on a route that no probe can take | It failed for its own reasons, with the same code | It fails | `retry_on` |
 | T28-4 | The script failed for want of the last bytes of a piece that had ended, whose machine went off before they were read | It failed for its own reasons after that machine went off | It is held | `retry_on`, or `tutti settle` |
-| E18 | A node lacks what the script reads | The inputs of those jobs are bad | They fail, and an array is held after six | `retry_on`, and the admin's `health` program |
+| E18 | A node lacks what the script reads | The inputs of those jobs are bad | They fail | `retry_on`, and the admin's `health` program |
 | F25 | The model hung up, and the service exited with an error for that | The service crashed, and the model took that for the end of its input | It is held | `service_exit` |
 | T26-7 | A try of `ready` hangs for ever | It is slow, and will pass | It waits until `ready_limit` | A shorter `ready_limit`, or `timeout` in the command |
 | E91 | A node that has passed its rehearsal starts the script | It fails at `exec`, after the other clusters' last word has been sent | The lone part is killed, and the job is not run twice | Without `no_requeue` it runs again. A piece with `needs` begins only once all have started |
@@ -44,3 +44,9 @@ For E91, a further round before the start only moves the last message that can b
 An earlier reader wanted E24 held. That would hold every job that finishes in time on a machine which is suspended past its fence.
 
 **Tests.** `TestAJobIsTriedAgainOnlyAsItsOwnerHasAsked`, `TestAFailureThatIsHeardLateIsTriedAgainToo`, `TestAServicesErrorMeansWhatItsOwnerHasSaid` and `TestAnArrayIsHeldAfterQuickFailuresInARowOnOneNode`, with twins on Slurm and at a partner. Explorer seeds with bit 45 have both settings.
+
+## The array's hold was removed
+
+Commits 1dc733d4 and e90e640f have it. It passed two runs of the outside check, and failed a third. Six workflows of one array failed at once on one node, and the hold then took two others' promised starts away, 6 and 9 s before T. They waited for a person for good.
+
+So it was one more guess about a bad node, and it broke an appointment when it fired. Sparing promised tasks would have been a further special case, and would still have left a sweep with a run of bad inputs waiting unasked. E18 is open as before.

@@ -113,9 +113,7 @@ type Ticket struct {
 	// Detached is set for a task whose own dependencies have replaced its array's.
 	Detached bool `protobuf:"varint,242,opt,name=detached,proto3" json:"detached,omitempty"`
 	// Retries counts the attempts that were requeued for the job's retry_on.
-	Retries int32 `protobuf:"varint,8300,opt,name=retries,proto3" json:"retries,omitempty"`
-	// WhyHeld explains a hold that its scheduler has put on a task for the failures of others.
-	WhyHeld       string `protobuf:"bytes,8301,opt,name=why_held,json=whyHeld,proto3" json:"why_held,omitempty"`
+	Retries       int32 `protobuf:"varint,8300,opt,name=retries,proto3" json:"retries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,13 +265,6 @@ func (x *Ticket) GetRetries() int32 {
 		return x.Retries
 	}
 	return 0
-}
-
-func (x *Ticket) GetWhyHeld() string {
-	if x != nil {
-		return x.WhyHeld
-	}
-	return ""
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -439,11 +430,9 @@ type LobbyArray struct {
 	// Name is its spec's. Formats 1 to 6 lack it.
 	Name *string `protobuf:"bytes,23,opt,name=name,proto3,oneof" json:"name,omitempty"`
 	// Overtaken says that a restore has found a task to have started in spite of after, so that one which fails cancels nothing.
-	Overtaken bool `protobuf:"varint,1300,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// HeldForFailures is set once its tasks have been held for quick failures in a row, which happens only once.
-	HeldForFailures bool `protobuf:"varint,8300,opt,name=held_for_failures,json=heldForFailures,proto3" json:"held_for_failures,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Overtaken     bool `protobuf:"varint,1300,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LobbyArray) Reset() {
@@ -553,13 +542,6 @@ func (x *LobbyArray) GetOvertaken() bool {
 	return false
 }
 
-func (x *LobbyArray) GetHeldForFailures() bool {
-	if x != nil {
-		return x.HeldForFailures
-	}
-	return false
-}
-
 // Chore is something to do to every task of an array.
 type Chore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -643,9 +625,7 @@ func (x *Chore) GetForDependency() bool {
 // Change is an update that has been allowed.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// WhyHeld is as in a Ticket. Such a hold leaves alone the tasks that have begun, or are held already.
-	WhyHeld string `protobuf:"bytes,8300,opt,name=why_held,json=whyHeld,proto3" json:"why_held,omitempty"`
-	By      string `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
 	// A hold of CAUSE_UNSPECIFIED is a release. Only an admin's ends an admin's hold.
 	Hold     *tuttiv1.Cause `protobuf:"varint,2,opt,name=hold,proto3,enum=tutti.v1.Cause,oneof" json:"hold,omitempty"`
 	Admin    bool           `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
@@ -691,13 +671,6 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Change) GetWhyHeld() string {
-	if x != nil {
-		return x.WhyHeld
-	}
-	return ""
 }
 
 func (x *Change) GetBy() string {
@@ -1057,7 +1030,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xd7\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xbb\x04\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1075,8 +1048,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
 	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\x12\x1b\n" +
 	"\bdetached\x18\xf2\x01 \x01(\bR\bdetached\x12\x19\n" +
-	"\aretries\x18\xec@ \x01(\x05R\aretries\x12\x1a\n" +
-	"\bwhy_held\x18\xed@ \x01(\tR\awhyHeld\"o\n" +
+	"\aretries\x18\xec@ \x01(\x05R\aretries\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
@@ -1086,7 +1058,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\x12\x12\n" +
 	"\x04dead\x18\x03 \x03(\x05R\x04dead\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x84\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd7\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1100,8 +1072,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06weight\x18\x16 \x01(\x03R\x06weight\x12\x17\n" +
 	"\x04name\x18\x17 \x01(\tH\x00R\x04name\x88\x01\x01\x12\x1d\n" +
 	"\tovertaken\x18\x94\n" +
-	" \x01(\bR\tovertaken\x12+\n" +
-	"\x11held_for_failures\x18\xec@ \x01(\bR\x0fheldForFailuresB\a\n" +
+	" \x01(\bR\tovertakenB\a\n" +
 	"\x05_name\"\x94\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
@@ -1114,9 +1085,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\x89\x03\n" +
-	"\x06Change\x12\x1a\n" +
-	"\bwhy_held\x18\xec@ \x01(\tR\awhyHeld\x12\x0e\n" +
+	"\vKIND_CANCEL\x10\x04\"\xed\x02\n" +
+	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x1f\n" +

@@ -142,12 +142,10 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	}
 	c.occupancy.jobs--
 	row.Restored = row.Restored || c.fleet.IsOld(j.runID())
-	shunned := c.fleet.Shunned(j.runID())
 	c.fleet.Forget(j.runID())
 	if status.Fence != 0 {
 		row.Fence, row.Unheard = status.Fence, status.Unheard
 	}
-	c.lobby.TaskRan(row.Ticket, j.spec.Pieces[0], status, shunned)
 	c.retry(j, j.ending(status))
 	switch v := jobspec.Decide(j.spec.NoRequeue, j.attempt(j.ending(status))); {
 	case jobspec.Finished(row.State):

@@ -127,18 +127,6 @@ func (f *Fleet) ShunsAny(user string) bool {
 	return all[user] != nil
 }
 
-// Shunned reports whether the owner of a run that has ended shuns the machine on which its script ran.
-func (f *Fleet) Shunned(id RunID) bool {
-	if r := f.runs[id]; r != nil && f.ShunsAny(r.row.Task.User) {
-		for s := range f.unfit.shunning.until[r.row.Task.User] { //nolint:gocritic // any will do
-			if s.agent.number == int(r.row.LeadAgent) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // Avoided returns a host list of the nodes that such a job excludes or shuns. It shuns none if that would leave it no node.
 func (f *Fleet) Avoided(task *wire.Task, piece *tuttiv1.Piece) string {
 	if task.Script == nil || !f.ShunsAny(task.User) {

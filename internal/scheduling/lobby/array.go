@@ -37,7 +37,6 @@ type array struct {
 	waiting  bool
 	// taskWeight is zero until it is needed.
 	taskWeight int
-	failures   failures
 }
 
 // createArray gives the array the ticket's dependencies, and each task its hold.

@@ -55,8 +55,6 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 	switch failed := slices.IndexFunc(t.After, (*tuttiv1.Dependency).GetFailed); {
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
 		return t.Hold, "it is held" + doubt
-	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && t.WhyHeld != "" && !untold(t):
-		return t.Hold, "it is held, since " + t.WhyHeld + ": check that node and their output, and then release or cancel the array"
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
 		return t.Hold, heldAfterTries(t)
 	case t.Hold == heldAfterRestore:
@@ -90,6 +88,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(), Unseen: t.GetUnseen(),
 		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
-		Retries: t.GetRetries(), WhyHeld: t.GetWhyHeld(),
+		Retries: t.GetRetries(),
 	}
 }

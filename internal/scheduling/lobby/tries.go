@@ -1,7 +1,6 @@
 package lobby
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -60,7 +59,7 @@ func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {
 	t.Hold = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
 	l.host.Note(id, note)
 	if l.env.Witnessing() {
-		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_HELD, Job: id, Reason: cmp.Or(t.LastTry, t.WhyHeld)})
+		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_HELD, Job: id, Reason: t.LastTry})
 	}
 }
 

@@ -94,8 +94,6 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	}
 	was := holdOn(job.Ticket)
 	switch {
-	case c.WhyHeld != "":
-		l.holdTask(id, job, c.WhyHeld)
 	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
 	case releases(c) && !c.Rerun && was == heldAfterRestore && l.setApartIfLate(id):
 	case rerunsUnasked(c, job):
@@ -162,7 +160,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	l.noteDecision()
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
-	t.Hold, t.WhyHeld = hold, ""
+	t.Hold = hold
 	if t.Recall.GetHold() != 0 {
 		t.Recall = &rows.Recall{Attempt: t.Recall.Attempt, By: t.Recall.By, Heeded: t.Recall.Heeded}
 	}

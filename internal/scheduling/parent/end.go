@@ -31,7 +31,6 @@ func (r *runner) giveUp(w *workflow, why string) {
 // leaveAttempt is called as an attempt stops being current. Children that are
 // out of reach get the same from reconcile, whenever they return.
 func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
-	r.noteTaskRan(w)
 	var standby *rows.ParentStandby
 	if w.begun() && r.task(w, 0).Script.GetHetjob() {
 		standby = r.standbyOf(w.id, w.row.Attempt)

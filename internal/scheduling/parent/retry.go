@@ -14,15 +14,3 @@ func (r *runner) retry(w *workflow, attempt uint32, runs []*wire.RunStatus, v ve
 	return failed && !every(r.resultsOf(w, runs), jobspec.ExitedWithZero) && !slices.ContainsFunc(runs, jobspec.CancelledThere) &&
 		r.lobby.Retry(w.id, w.spec, attempt, v.run.GetExitCode())
 }
-
-// noteTaskRan follows the end of an attempt of an array's task.
-func (r *runner) noteTaskRan(w *workflow) {
-	if w.row.Ticket.GetArray() == 0 || !w.begun() {
-		return
-	}
-	for piece, run := range w.runs() {
-		if hasEnded(run) {
-			r.lobby.TaskRan(w.row.Ticket, w.spec.Pieces[piece], run, false)
-		}
-	}
-}
