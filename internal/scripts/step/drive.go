@@ -241,6 +241,10 @@ func (d *driver) hear(from *taskSet, news *wire.FromTasks) {
 	if news.Rank < 0 || int(news.Rank) >= len(d.codes) {
 		return
 	}
+	if d.partners.isOwn(from) && news.GetWireUp().GetBarrier() != nil {
+		d.partners.arrive(d.hub, from, news)
+		return
+	}
 	d.partners.share(from, news)
 	switch body := news.Body.(type) {
 	case *wire.FromTasks_WireUp:

@@ -32,7 +32,7 @@ type partners struct {
 	// ranks stands for all of their tasks.
 	ranks *taskSet
 
-	telling sync.Mutex
+	telling, arriving sync.Mutex
 	// heard is done once all have said so, or once closed is.
 	heard  sync.WaitGroup
 	closed chan struct{}
@@ -207,9 +207,21 @@ func (p *partners) with(own []*taskSet) []*taskSet {
 
 // share passes on what the others' hubs need of the news of this piece's tasks.
 func (p *partners) share(from *taskSet, news *wire.FromTasks) {
-	if _, exit := news.Body.(*wire.FromTasks_ExitCode); p != nil && from != p.ranks && (exit || news.GetWireUp() != nil) {
+	if _, exit := news.Body.(*wire.FromTasks_ExitCode); p.isOwn(from) && (exit || news.GetWireUp() != nil) {
 		p.tell(news, nil)
 	}
+}
+
+// isOwn reports whether there are partners, and some tasks are this piece's.
+func (p *partners) isOwn(tasks *taskSet) bool { return p != nil && tasks != p.ranks }
+
+// arrive has this piece's hub count its own tasks at a barrier before the others hear of them. Those could otherwise
+// pass it, and be counted here at the next. The lock keeps this piece's arrivals in one order for all hubs.
+func (p *partners) arrive(h *hub, from *taskSet, news *wire.FromTasks) {
+	p.arriving.Lock()
+	defer p.arriving.Unlock()
+	h.hear(from, news.GetWireUp())
+	p.tell(news, nil)
 }
 
 func (p *partners) leave() {
