@@ -91,6 +91,9 @@ type Leave struct{ MaxLimit, MinNodes, MaxNodes bool }
 
 // Settings are those of Slurm's that a bridge goes by.
 type Settings struct {
+	// Unprivileged says that the bridge may only submit, shorten and cancel its own jobs, and should ask little. It then
+	// makes no reservation and no pulse. Such a scan need not have other people's jobs and reservations.
+	Unprivileged bool
 	// LeadTime is how long after a job's limit the next job has surely started on its nodes, but for the
 	// admin's programs. If FixedLead is set, it allows for those too.
 	LeadTime  time.Duration
@@ -269,12 +272,14 @@ type Submission struct {
 	Limit      time.Duration
 	// Memory is the bytes that the piece has asked for on each node.
 	Memory int64
-	// A pilot has a ticket, a reservation's label and a host list. A job without them
-	// never starts, and is only there to show its priority.
+	// MinLimit, unless it is zero, is the least to which Slurm may cut the limit, to start the job sooner.
+	MinLimit time.Duration
+	// A pilot has a ticket and a host list, and a reservation's label unless it waits in the queue like any job.
+	// A job with no ticket never starts, and is only there to show its priority.
 	Ticket      *wire.PilotTicket
 	Reservation string
 	Names       string
-	// Where Names has more nodes than it needs, Slurm chooses. Excluded then has the rest of the reservation's.
+	// Where Names has more nodes than it needs, Slurm chooses. Excluded then has the rest of the reservation's, or of the partition's.
 	Spares   int32
 	Excluded string
 }
