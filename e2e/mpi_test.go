@@ -85,6 +85,16 @@ func TestRealMPIRanksAreOneWorld(t *testing.T) {
 	})
 }
 
+// Open MPI 4 complains if a rank's shared memory has been removed for it.
+func TestRealMPIRankThatFinalizesAfterItsNeighbourPrintsNoError(t *testing.T) {
+	s := newSite(t)
+	s.compile([]string{"mpicc.openmpi"}, "testdata/world.c", "world")
+	s.compile([]string{"gcc", "-shared", "-fPIC"}, "testdata/slow_unlink.c", "slow_unlink.so")
+	s.wantPrinted("-p ash -N4 --ntasks-per-node=2", map[string]string{
+		`srun -N1 -n2 sh -c '[ $PMIX_RANK = 0 ] && export LD_PRELOAD=./slow_unlink.so; exec ./world' | sort`: worldOf("0:ash1", "0:ash1"),
+	})
+}
+
 func TestRealMPIWorldsEndWhenARankFails(t *testing.T) {
 	withEachLibrary(t, func(s *site, _ library) {
 		const told = ` 2>err; echo $?; grep -ao '^srun: error: [^,]*' err`

@@ -63,6 +63,9 @@ some programs never finalize and all their ranks end together. `srun` returns th
   `/dev/shm` have one name. Both are given settings only in that case.
 - **A refused `mpiexec` hung,** and Open MPI threw the refusal away. Writing it to `mpirun`'s own error file failed too, as `mpirun` then wrote over it. It goes to the job's.
 - **A step that mixed libraries** completed one fence with both kinds of data. Fences are now kept apart by protocol.
+- **Open MPI 4 printed "A system call failed during shared memory initialization"** on a busy host, and failed a full run of the checks. We had turned on libpmix's removal of the files
+  that ranks register. We first guessed that a rank raced its own server, but pausing every rank before `unlink` showed nothing. Pausing only one showed it every time: libpmix 4.2 removes
+  the files of all a node's ranks when the first finalizes. That removal is now off. The files are in the node's folder, which goes with the step anyway.
 
 Separate hosts were four namespaces on a bridge, each with its own network, name, processes and `/dev/shm`. Five libraries ran across them under `srun`, and four under `mpirun`.
 

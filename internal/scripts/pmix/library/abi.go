@@ -94,10 +94,9 @@ func (b *infos) pin(p unsafe.Pointer) uintptr {
 // A module is a pmix_server_module_t: the functions that libpmix calls. It refuses what has none.
 type module struct {
 	connected, finalized, abort, barrier, fetch uintptr
-	_                                           [14]uintptr
-	jobControl                                  uintptr
-	// The rest has room for what later versions add.
-	_ [64]uintptr
+	// The rest has room for what later versions add. Job control must stay empty: with it, libpmix
+	// removes the shared memory of all a node's ranks as soon as the first has finalized.
+	_ [79]uintptr
 }
 
 // calls are the functions of libpmix. Without a callback, those that register wait until they have.

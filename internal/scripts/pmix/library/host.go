@@ -55,8 +55,6 @@ func (h *host) newModule() *module {
 		}),
 		barrier: purego.NewCallback(h.barrier),
 		fetch:   purego.NewCallback(h.ask),
-		// libpmix itself removes the files that ranks name, but only for a host that has this.
-		jobControl: purego.NewCallback(func() status { return notSupported }),
 	}
 	h.fetched = purego.NewCallback(h.answer)
 	h.released = purego.NewCallback(func(ticket uint64) {
