@@ -39,7 +39,13 @@ type PilotTicket struct {
 	// NodeTimeout is how long one of its nodes may be silent before it counts as failed.
 	NodeTimeout int64 `protobuf:"varint,9,opt,name=node_timeout,json=nodeTimeout,proto3" json:"node_timeout,omitempty"`
 	// Gpus is how many its job asked for on each node. Its receipt does too, since a site may take no job without.
-	Gpus          int32 `protobuf:"varint,10,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	Gpus int32 `protobuf:"varint,10,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// AddressFile, if it is set, has the addresses afresh for each call. They are a login node's, and change with its connection.
+	AddressFile string `protobuf:"bytes,30,opt,name=address_file,json=addressFile,proto3" json:"address_file,omitempty"`
+	// Account, if it is set, is the owner's name on this cluster.
+	Account string `protobuf:"bytes,31,opt,name=account,proto3" json:"account,omitempty"`
+	// Keeper is the account that has the bridge's pulse, if that is not root.
+	Keeper        string `protobuf:"bytes,32,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +148,27 @@ func (x *PilotTicket) GetGpus() int32 {
 		return x.Gpus
 	}
 	return 0
+}
+
+func (x *PilotTicket) GetAddressFile() string {
+	if x != nil {
+		return x.AddressFile
+	}
+	return ""
+}
+
+func (x *PilotTicket) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PilotTicket) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
 }
 
 // PilotCall is a pilot's state.
@@ -719,7 +746,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x8d\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe2\x02\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -732,7 +759,10 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\x93\x05\n" +
+	" \x01(\x05R\x04gpus\x12!\n" +
+	"\faddress_file\x18\x1e \x01(\tR\vaddressFile\x12\x18\n" +
+	"\aaccount\x18\x1f \x01(\tR\aaccount\x12\x16\n" +
+	"\x06keeper\x18  \x01(\tR\x06keeper\"\x93\x05\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
