@@ -226,6 +226,7 @@ type ToAgent struct {
 	//	*ToAgent_RenewStageIns
 	//	*ToAgent_RunEpilogs
 	//	*ToAgent_Progress
+	//	*ToAgent_Copy
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -473,6 +474,15 @@ func (x *ToAgent) GetProgress() *Progress {
 	return nil
 }
 
+func (x *ToAgent) GetCopy() *CopyOrder {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -565,6 +575,10 @@ type ToAgent_Progress struct {
 	Progress *Progress `protobuf:"bytes,530,opt,name=progress,proto3,oneof"`
 }
 
+type ToAgent_Copy struct {
+	Copy *CopyOrder `protobuf:"bytes,5800,opt,name=copy,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -608,6 +622,8 @@ func (*ToAgent_RenewStageIns) isToAgent_Body() {}
 func (*ToAgent_RunEpilogs) isToAgent_Body() {}
 
 func (*ToAgent_Progress) isToAgent_Body() {}
+
+func (*ToAgent_Copy) isToAgent_Body() {}
 
 // PrepareNodes takes idle nodes into a berth, which is those that are made ready for one piece, with its
 // spares. They run their prolog. The agent always answers with the nodes' steps.
@@ -2618,6 +2634,7 @@ type FromAgent struct {
 	Checked  *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
 	Opened   *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	Receipt  *Receipt      `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Copied   *CopyReport   `protobuf:"bytes,5800,opt,name=copied,proto3" json:"copied,omitempty"`
 	Troubles []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Steps come before the shares. An inventory has those of all nodes that are not idle.
 	Steps      []*NodeSteps `protobuf:"bytes,180,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -2721,6 +2738,13 @@ func (x *FromAgent) GetOpened() *Knock {
 func (x *FromAgent) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *FromAgent) GetCopied() *CopyReport {
+	if x != nil {
+		return x.Copied
 	}
 	return nil
 }
@@ -3989,7 +4013,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xab\t\n" +
+	"tutti.wire\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\xd9\t\n" +
 	"\aToAgent\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
@@ -4016,7 +4040,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageIns\x12:\n" +
 	"\vrun_epilogs\x18\xb8\x01 \x01(\v2\x16.tutti.wire.RunEpilogsH\x00R\n" +
 	"runEpilogs\x123\n" +
-	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressH\x00R\bprogressB\x06\n" +
+	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressH\x00R\bprogress\x12,\n" +
+	"\x04copy\x18\xa8- \x01(\v2\x15.tutti.wire.CopyOrderH\x00R\x04copyB\x06\n" +
 	"\x04body\"\xb1\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
@@ -4185,7 +4210,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bdeferred\x18\xec@ \x01(\bR\bdeferred\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\x92\x05\n" +
+	"\tReadClock\"\xc3\x05\n" +
 	"\tFromAgent\x127\n" +
 	"\vlast_orders\x18\xaa\v \x03(\v2\x15.tutti.wire.LastOrderR\n" +
 	"lastOrders\x12\x14\n" +
@@ -4196,7 +4221,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
 	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x12-\n" +
-	"\areceipt\x18` \x01(\v2\x13.tutti.wire.ReceiptR\areceipt\x120\n" +
+	"\areceipt\x18` \x01(\v2\x13.tutti.wire.ReceiptR\areceipt\x12/\n" +
+	"\x06copied\x18\xa8- \x01(\v2\x16.tutti.wire.CopyReportR\x06copied\x120\n" +
 	"\btroubles\x18\xfa\x01 \x03(\v2\x13.tutti.wire.TroubleR\btroubles\x12,\n" +
 	"\x05steps\x18\xb4\x01 \x03(\v2\x15.tutti.wire.NodeStepsR\x05steps\x127\n" +
 	"\vchore_times\x18\xb5\x01 \x03(\v2\x15.tutti.wire.ChoreTimeR\n" +
@@ -4386,15 +4412,17 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Progress)(nil),      // 41: tutti.wire.Progress
 	(*Checked_Turn)(nil),  // 42: tutti.wire.Checked.Turn
 	(*Visit)(nil),         // 43: tutti.wire.Visit
-	(*Task)(nil),          // 44: tutti.wire.Task
-	(*StartedKey)(nil),    // 45: tutti.wire.StartedKey
-	(*Meeting)(nil),       // 46: tutti.wire.Meeting
-	(*NodeList)(nil),      // 47: tutti.wire.NodeList
-	(*Place)(nil),         // 48: tutti.wire.Place
-	(Outcome)(0),          // 49: tutti.wire.Outcome
-	(*Signals)(nil),       // 50: tutti.wire.Signals
-	(*End)(nil),           // 51: tutti.wire.End
-	(Wish)(0),             // 52: tutti.wire.Wish
+	(*CopyOrder)(nil),     // 44: tutti.wire.CopyOrder
+	(*Task)(nil),          // 45: tutti.wire.Task
+	(*StartedKey)(nil),    // 46: tutti.wire.StartedKey
+	(*Meeting)(nil),       // 47: tutti.wire.Meeting
+	(*NodeList)(nil),      // 48: tutti.wire.NodeList
+	(*Place)(nil),         // 49: tutti.wire.Place
+	(Outcome)(0),          // 50: tutti.wire.Outcome
+	(*CopyReport)(nil),    // 51: tutti.wire.CopyReport
+	(*Signals)(nil),       // 52: tutti.wire.Signals
+	(*End)(nil),           // 53: tutti.wire.End
+	(Wish)(0),             // 54: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -4419,57 +4447,59 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
 	8,  // 20: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
 	41, // 21: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
-	15, // 22: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 23: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	39, // 24: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 25: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	15, // 26: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	39, // 27: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 28: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 29: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	16, // 30: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
-	15, // 31: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	44, // 32: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	14, // 33: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	18, // 34: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	45, // 35: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
-	46, // 36: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	19, // 37: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	20, // 38: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	47, // 39: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	48, // 40: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	25, // 41: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	49, // 42: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	17, // 43: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
-	38, // 44: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	39, // 45: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	33, // 46: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	35, // 47: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	34, // 48: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	30, // 49: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	9,  // 50: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	12, // 51: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	10, // 52: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 53: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	15, // 54: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	42, // 55: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	44, // 56: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	39, // 57: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	20, // 58: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	50, // 59: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	41, // 60: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 61: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	49, // 62: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	20, // 63: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	51, // 64: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	40, // 65: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	52, // 66: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	16, // 67: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	44, // 22: tutti.wire.ToAgent.copy:type_name -> tutti.wire.CopyOrder
+	15, // 23: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 24: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	39, // 25: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 26: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	15, // 27: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	39, // 28: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 29: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 30: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	16, // 31: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
+	15, // 32: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	45, // 33: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	14, // 34: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	18, // 35: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	46, // 36: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
+	47, // 37: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	19, // 38: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	20, // 39: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	48, // 40: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	49, // 41: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	25, // 42: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	50, // 43: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	17, // 44: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
+	38, // 45: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	39, // 46: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	33, // 47: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	35, // 48: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	34, // 49: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	51, // 50: tutti.wire.FromAgent.copied:type_name -> tutti.wire.CopyReport
+	30, // 51: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	9,  // 52: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	12, // 53: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	10, // 54: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 55: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	15, // 56: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	42, // 57: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	45, // 58: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	39, // 59: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	20, // 60: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	52, // 61: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	41, // 62: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 63: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	50, // 64: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	20, // 65: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	53, // 66: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	40, // 67: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	54, // 68: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	16, // 69: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4480,6 +4510,7 @@ func file_tutti_wire_agent_proto_init() {
 	file_tutti_wire_link_proto_init()
 	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
+	file_tutti_wire_staging_proto_init()
 	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_agent_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToAgent_Arm)(nil),
@@ -4504,6 +4535,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_RenewStageIns)(nil),
 		(*ToAgent_RunEpilogs)(nil),
 		(*ToAgent_Progress)(nil),
+		(*ToAgent_Copy)(nil),
 	}
 	file_tutti_wire_agent_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}

@@ -116,6 +116,7 @@ type ToChild struct {
 	//	*ToChild_Reserve
 	//	*ToChild_Retime
 	//	*ToChild_AllowEpilogs
+	//	*ToChild_Copy
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +420,15 @@ func (x *ToChild) GetAllowEpilogs() *EpilogDebt {
 	return nil
 }
 
+func (x *ToChild) GetCopy() *CopyOrder {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -539,6 +549,10 @@ type ToChild_AllowEpilogs struct {
 	AllowEpilogs *EpilogDebt `protobuf:"bytes,5410,opt,name=allow_epilogs,json=allowEpilogs,proto3,oneof"`
 }
 
+type ToChild_Copy struct {
+	Copy *CopyOrder `protobuf:"bytes,5800,opt,name=copy,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -597,6 +611,8 @@ func (*ToChild_Retime) isToChild_Body() {}
 
 func (*ToChild_AllowEpilogs) isToChild_Body() {}
 
+func (*ToChild_Copy) isToChild_Body() {}
+
 // ToParent is a message from a child.
 type ToParent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -613,6 +629,7 @@ type ToParent struct {
 	//	*ToParent_Estimates
 	//	*ToParent_Lacks
 	//	*ToParent_EpilogDebts
+	//	*ToParent_Copied
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -754,6 +771,15 @@ func (x *ToParent) GetEpilogDebts() *EpilogDebts {
 	return nil
 }
 
+func (x *ToParent) GetCopied() *CopyReport {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Copied); ok {
+			return x.Copied
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -802,6 +828,10 @@ type ToParent_EpilogDebts struct {
 	EpilogDebts *EpilogDebts `protobuf:"bytes,5410,opt,name=epilog_debts,json=epilogDebts,proto3,oneof"`
 }
 
+type ToParent_Copied struct {
+	Copied *CopyReport `protobuf:"bytes,5800,opt,name=copied,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -823,6 +853,8 @@ func (*ToParent_Estimates) isToParent_Body() {}
 func (*ToParent_Lacks) isToParent_Body() {}
 
 func (*ToParent_EpilogDebts) isToParent_Body() {}
+
+func (*ToParent_Copied) isToParent_Body() {}
 
 // EpilogDebts says which workflows the cluster's nodes owe epilogs. It comes before any Report or Inventory of the same news.
 // No epilog of a workflow begins until the parent has sent its debt back, which it does once nothing of the workflow runs anywhere.
@@ -5407,8 +5439,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe3\n" +
-	"\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\x91\v\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -5439,8 +5470,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolong\x120\n" +
 	"\areserve\x18\xc2\x03 \x01(\v2\x13.tutti.wire.ReserveH\x00R\areserve\x12-\n" +
 	"\x06retime\x18\xe0\x03 \x01(\v2\x12.tutti.wire.RetimeH\x00R\x06retime\x12>\n" +
-	"\rallow_epilogs\x18\xa2* \x01(\v2\x16.tutti.wire.EpilogDebtH\x00R\fallowEpilogsB\x06\n" +
-	"\x04body\"\xa5\x04\n" +
+	"\rallow_epilogs\x18\xa2* \x01(\v2\x16.tutti.wire.EpilogDebtH\x00R\fallowEpilogs\x12,\n" +
+	"\x04copy\x18\xa8- \x01(\v2\x15.tutti.wire.CopyOrderH\x00R\x04copyB\x06\n" +
+	"\x04body\"\xd8\x04\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
@@ -5452,7 +5484,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
 	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimates\x12*\n" +
 	"\x05lacks\x18\xc2\x03 \x01(\v2\x11.tutti.wire.LacksH\x00R\x05lacks\x12=\n" +
-	"\fepilog_debts\x18\xa2* \x01(\v2\x17.tutti.wire.EpilogDebtsH\x00R\vepilogDebtsB\x06\n" +
+	"\fepilog_debts\x18\xa2* \x01(\v2\x17.tutti.wire.EpilogDebtsH\x00R\vepilogDebts\x121\n" +
+	"\x06copied\x18\xa8- \x01(\v2\x16.tutti.wire.CopyReportH\x00R\x06copiedB\x06\n" +
 	"\x04body\"i\n" +
 	"\vEpilogDebts\x12*\n" +
 	"\x04owed\x18\x01 \x03(\v2\x16.tutti.wire.EpilogDebtR\x04owed\x12\x12\n" +
@@ -5902,16 +5935,18 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Lacks_Lack)(nil),          // 59: tutti.wire.Lacks.Lack
 	nil,                         // 60: tutti.wire.Lacks.ClassesEntry
 	(*Visit)(nil),               // 61: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),       // 62: tutti.v1.Piece
-	(*Task)(nil),                // 63: tutti.wire.Task
-	(*Meeting)(nil),             // 64: tutti.wire.Meeting
-	(*Signals)(nil),             // 65: tutti.wire.Signals
-	(Outcome)(0),                // 66: tutti.wire.Outcome
-	(*RunStatus)(nil),           // 67: tutti.wire.RunStatus
-	(*Place)(nil),               // 68: tutti.wire.Place
-	(*tuttiv1.Reservation)(nil), // 69: tutti.v1.Reservation
-	(tuttiv1.State)(0),          // 70: tutti.v1.State
-	(*tuttiv1.Dependency)(nil),  // 71: tutti.v1.Dependency
+	(*CopyOrder)(nil),           // 62: tutti.wire.CopyOrder
+	(*CopyReport)(nil),          // 63: tutti.wire.CopyReport
+	(*tuttiv1.Piece)(nil),       // 64: tutti.v1.Piece
+	(*Task)(nil),                // 65: tutti.wire.Task
+	(*Meeting)(nil),             // 66: tutti.wire.Meeting
+	(*Signals)(nil),             // 67: tutti.wire.Signals
+	(Outcome)(0),                // 68: tutti.wire.Outcome
+	(*RunStatus)(nil),           // 69: tutti.wire.RunStatus
+	(*Place)(nil),               // 70: tutti.wire.Place
+	(*tuttiv1.Reservation)(nil), // 71: tutti.v1.Reservation
+	(tuttiv1.State)(0),          // 72: tutti.v1.State
+	(*tuttiv1.Dependency)(nil),  // 73: tutti.v1.Dependency
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	8,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5943,71 +5978,73 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	49, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
 	30, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
 	4,  // 28: tutti.wire.ToChild.allow_epilogs:type_name -> tutti.wire.EpilogDebt
-	43, // 29: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	19, // 30: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	25, // 31: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	27, // 32: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	45, // 33: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	16, // 34: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	10, // 35: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	5,  // 36: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	23, // 37: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	51, // 38: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	3,  // 39: tutti.wire.ToParent.epilog_debts:type_name -> tutti.wire.EpilogDebts
-	4,  // 40: tutti.wire.EpilogDebts.owed:type_name -> tutti.wire.EpilogDebt
-	62, // 41: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	7,  // 42: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
-	6,  // 43: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	11, // 44: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	13, // 45: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	55, // 46: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	56, // 47: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	57, // 48: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	58, // 49: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
-	52, // 50: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	54, // 51: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
-	17, // 52: tutti.wire.JobNews.old_pieces:type_name -> tutti.wire.OldPiece
-	6,  // 53: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	21, // 54: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	20, // 55: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	19, // 56: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	6,  // 57: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	63, // 58: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	29, // 59: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	63, // 60: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	20, // 61: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	64, // 62: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	53, // 63: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
-	65, // 64: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	65, // 65: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	66, // 66: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	29, // 67: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 68: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
-	45, // 69: tutti.wire.Forget.end:type_name -> tutti.wire.Report
-	45, // 70: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	16, // 71: tutti.wire.Inventory.marks:type_name -> tutti.wire.JobNews
-	0,  // 72: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	67, // 73: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	67, // 74: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	48, // 75: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	39, // 76: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
-	68, // 77: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	48, // 78: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	50, // 79: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	62, // 80: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	69, // 81: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
-	59, // 82: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	60, // 83: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
-	6,  // 84: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	53, // 85: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
-	70, // 86: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	55, // 87: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	71, // 88: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	62, // 29: tutti.wire.ToChild.copy:type_name -> tutti.wire.CopyOrder
+	43, // 30: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	19, // 31: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	25, // 32: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	27, // 33: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	45, // 34: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	16, // 35: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	10, // 36: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	5,  // 37: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	23, // 38: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	51, // 39: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	3,  // 40: tutti.wire.ToParent.epilog_debts:type_name -> tutti.wire.EpilogDebts
+	63, // 41: tutti.wire.ToParent.copied:type_name -> tutti.wire.CopyReport
+	4,  // 42: tutti.wire.EpilogDebts.owed:type_name -> tutti.wire.EpilogDebt
+	64, // 43: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	7,  // 44: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
+	6,  // 45: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	11, // 46: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	13, // 47: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	55, // 48: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	56, // 49: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	57, // 50: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	58, // 51: tutti.wire.JobNews.cancel:type_name -> tutti.wire.JobNews.Cancel
+	52, // 52: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	54, // 53: tutti.wire.JobNews.keys:type_name -> tutti.wire.StartedKeys
+	17, // 54: tutti.wire.JobNews.old_pieces:type_name -> tutti.wire.OldPiece
+	6,  // 55: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	21, // 56: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	20, // 57: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	19, // 58: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	6,  // 59: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	65, // 60: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	29, // 61: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	65, // 62: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	20, // 63: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	66, // 64: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	53, // 65: tutti.wire.Go.key:type_name -> tutti.wire.StartedKey
+	67, // 66: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	67, // 67: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	68, // 68: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	29, // 69: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 70: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	45, // 71: tutti.wire.Forget.end:type_name -> tutti.wire.Report
+	45, // 72: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	16, // 73: tutti.wire.Inventory.marks:type_name -> tutti.wire.JobNews
+	0,  // 74: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	69, // 75: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	69, // 76: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	48, // 77: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	39, // 78: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	70, // 79: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	48, // 80: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	50, // 81: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	64, // 82: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	71, // 83: tutti.wire.Reserved.schedule:type_name -> tutti.v1.Reservation
+	59, // 84: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	60, // 85: tutti.wire.Lacks.classes:type_name -> tutti.wire.Lacks.ClassesEntry
+	6,  // 86: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	53, // 87: tutti.wire.StartedKeys.keys:type_name -> tutti.wire.StartedKey
+	72, // 88: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	55, // 89: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	73, // 90: tutti.wire.JobNews.Naming.met:type_name -> tutti.v1.Dependency
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -6017,6 +6054,7 @@ func file_tutti_wire_link_proto_init() {
 	}
 	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
+	file_tutti_wire_staging_proto_init()
 	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_link_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToChild_Watch)(nil),
@@ -6048,6 +6086,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Reserve)(nil),
 		(*ToChild_Retime)(nil),
 		(*ToChild_AllowEpilogs)(nil),
+		(*ToChild_Copy)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -6061,6 +6100,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Estimates)(nil),
 		(*ToParent_Lacks)(nil),
 		(*ToParent_EpilogDebts)(nil),
+		(*ToParent_Copied)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tutti_wire_link_proto_msgTypes[15].OneofWrappers = []any{}

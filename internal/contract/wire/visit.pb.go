@@ -170,7 +170,10 @@ type Passage struct {
 	// Partner is that home's number, or zero if it is this site.
 	Partner int32 `protobuf:"varint,3,opt,name=partner,proto3" json:"partner,omitempty"`
 	// Hail comes from a piece that opens a tunnel. The home turns it into a Visit.
-	Hail          *Hail `protobuf:"bytes,4,opt,name=hail,proto3" json:"hail,omitempty"`
+	Hail *Hail `protobuf:"bytes,4,opt,name=hail,proto3" json:"hail,omitempty"`
+	// Bulk marks a connection of a transfer, and sends its sender's end. After the board's welcome it leaves TLS, since the ends encrypt for themselves.
+	Bulk          bool `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Sends         bool `protobuf:"varint,6,opt,name=sends,proto3" json:"sends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +234,20 @@ func (x *Passage) GetHail() *Hail {
 		return x.Hail
 	}
 	return nil
+}
+
+func (x *Passage) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
+func (x *Passage) GetSends() bool {
+	if x != nil {
+		return x.Sends
+	}
+	return false
 }
 
 // Hail asks for a tunnel to the port of another piece of one attempt.
@@ -453,12 +470,14 @@ const file_tutti_wire_visit_proto_rawDesc = "" +
 	"\x06abroad\x18\xd8\x04 \x01(\bR\x06abroad\x12\x19\n" +
 	"\apartner\x18\xd9\x04 \x01(\x05R\apartner\x12\x1a\n" +
 	"\bhost_job\x18\xda\x04 \x01(\x04R\ahostJob\x12%\n" +
-	"\x04hail\x18\xdb\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\"w\n" +
+	"\x04hail\x18\xdb\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\"\xa1\x01\n" +
 	"\aPassage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06abroad\x18\x02 \x01(\bR\x06abroad\x12\x18\n" +
 	"\apartner\x18\x03 \x01(\x05R\apartner\x12$\n" +
-	"\x04hail\x18\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\"f\n" +
+	"\x04hail\x18\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\x12\x12\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12\x14\n" +
+	"\x05sends\x18\x06 \x01(\bR\x05sends\"f\n" +
 	"\x04Hail\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\tR\x04word\x12\x12\n" +

@@ -9,7 +9,7 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays allow_epilogs:stays`,
+		signal partners retime cues places visit copy rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays allow_epilogs:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
 		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span stops_within:stays reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
@@ -33,6 +33,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Go":           `job:job attempt revision meeting key:stays`,
 	"tutti.wire.Meeting":      `leads rendezvous ports sites groups:stays`,
 	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail cluster:stays agent:stays abroad:stays partner:stays`,
+	"tutti.wire.CopyOrder":    `token id sends results owner script paths earlier stop home:stays limit:stays partner:stays`,
 	"tutti.wire.Hail":         `job word from to again`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
 	"tutti.wire.SignalPart":   `job:job attempt signals of_pieces`,
@@ -50,9 +51,10 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
-	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays epilog_debts:stays`,
-	"tutti.wire.Inventory": `reports fenced answers:stays restored_alone:stays marks:stays`,
-	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
+	"tutti.wire.ToParent":   `inventory quote nudge held report survey traits estimates copied job_news:stays lacks:stays epilog_debts:stays`,
+	"tutti.wire.Inventory":  `reports fenced answers:stays restored_alone:stays marks:stays`,
+	"tutti.wire.CopyReport": `token finished trouble bytes:stays done:stays left_out:stays connected:stays changed:stays`,
+	"tutti.wire.Traits":     `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
 		growth least hope overhead:span clear_by:time`,
 	"tutti.wire.Growth":    `from:time nodes`,

@@ -57,3 +57,12 @@ func FormatSize(bytes int64) string {
 	}
 	return strconv.FormatInt(bytes, 10) + unit
 }
+
+// FormatBytes gives a size to about three digits, as "1.25G", for people to read.
+func FormatBytes(bytes int64) string {
+	amount, unit := float64(bytes), "B"
+	for i := 0; i < len(prefixes) && amount >= 999.5; i++ {
+		amount, unit = amount/1024, prefixes[i:i+1]
+	}
+	return strconv.FormatFloat(amount, 'g', 3, 64) + unit
+}
