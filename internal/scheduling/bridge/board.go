@@ -18,7 +18,8 @@ type board struct {
 	nodes   []Node
 	classes int
 	// now is the first instant that matters.
-	now   core.Time
+	now core.Time
+	// taken has each node's spans, by their beginnings. No list ever changes, so neighbours and clones share them.
 	taken [][]span
 	// pauses has, for the nodes of reservations that repeat, the longest that each is free after all that is taken.
 	pauses map[int32]time.Duration
@@ -44,9 +45,6 @@ func (b *board) lasts(n int, gap span, length time.Duration) bool {
 func (b *board) clone() *board {
 	c := *b
 	c.taken = slices.Clone(b.taken)
-	for n, spans := range c.taken {
-		c.taken[n] = slices.Clone(spans)
-	}
 	return &c
 }
 
@@ -56,10 +54,12 @@ func (b *board) within(nodes []int32) *board {
 		return b
 	}
 	c := b.clone()
-	for n := range int32(len(b.nodes)) {
-		if _, found := slices.BinarySearch(nodes, n); !found {
-			c.take([]int32{n}, span{0, core.Never})
-		}
+	never := []span{{0, core.Never}}
+	for n := range c.taken {
+		c.taken[n] = never
+	}
+	for _, n := range nodes {
+		c.taken[n] = b.taken[n]
 	}
 	return c
 }
@@ -68,10 +68,36 @@ func (b *board) take(nodes []int32, s span) {
 	if s.until <= b.now {
 		return
 	}
+	var before, after []span
 	for _, n := range nodes {
-		at, _ := slices.BinarySearchFunc(b.taken[n], s.from, func(s span, from core.Time) int { return cmp.Compare(s.from, from) })
-		b.taken[n] = slices.Insert(b.taken[n], at, s)
+		if after == nil || !sameList(b.taken[n], before) {
+			before = b.taken[n]
+			at, _ := slices.BinarySearchFunc(before, s.from, func(s span, from core.Time) int { return cmp.Compare(s.from, from) })
+			after = slices.Insert(slices.Clip(before), at, s)
+		}
+		b.taken[n] = after
 	}
+}
+
+func sameList(a, b []span) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+// runs yields the first of each row of neighbours that are alike in every way, and how many it has.
+// Jobs mostly have such rows, so a search costs as much as there are jobs, and not nodes.
+func (b *board) runs(yield func(first, count int) bool) {
+	for first, n := 0, 1; first < len(b.nodes); n++ {
+		if n < len(b.nodes) && b.alike(first, n) {
+			continue
+		} else if !yield(first, n-first) {
+			return
+		}
+		first = n
+	}
+}
+
+func (b *board) alike(m, n int) bool {
+	x, y := &b.nodes[m], &b.nodes[n]
+	return sameList(b.taken[m], b.taken[n]) && x.Class == y.Class && x.Down == y.Down && x.Drained == y.Drained && x.Blocked == y.Blocked &&
+		(len(b.pauses) == 0 || b.pauses[int32(m)] == b.pauses[int32(n)]) && (b.prices == nil || b.prices[m] == b.prices[n])
 }
 
 // gaps calls visit with each time in which a node is free.
@@ -123,20 +149,22 @@ func (b *board) room(needs []plan.Need, notBefore core.Time, length time.Duratio
 		at        core.Time
 		class, by int32
 	}
-	suits := make([]bool, b.classes)
+	suits, needed := make([]bool, b.classes), int32(0)
 	for _, need := range needs {
+		needed += need.Nodes
 		for _, class := range need.Classes {
 			suits[class] = true
 		}
 	}
 	var changes []change
-	for n, node := range b.nodes {
+	for n, count := range b.runs {
+		class := b.nodes[n].Class
 		b.gaps(n, func(gap span) {
 			first, last := max(gap.from, notBefore), gap.until.Add(-length)
-			if suits[node.Class] && first <= last && b.lasts(n, gap, length) {
-				changes = append(changes, change{first, int32(node.Class), 1})
+			if suits[class] && first <= last && b.lasts(n, gap, length) {
+				changes = append(changes, change{first, int32(class), int32(count)})
 				if gap.until != core.Never {
-					changes = append(changes, change{last + 1, int32(node.Class), -1})
+					changes = append(changes, change{last + 1, int32(class), -int32(count)})
 				}
 			}
 		})
@@ -155,9 +183,11 @@ func (b *board) room(needs []plan.Need, notBefore core.Time, length time.Duratio
 		if len(steps) == most {
 			return append(steps, step{c.at, 0})
 		}
-		room := all
-		if _, fits := plan.Assign(needs, free); !fits {
-			room = 0
+		room := int32(0)
+		if all >= needed {
+			if _, fits := plan.Assign(needs, free); fits {
+				room = all
+			}
 		}
 		if room != last {
 			steps, last = append(steps, step{c.at, room}), room
@@ -181,28 +211,39 @@ func (b *board) earliestFrom(needs []plan.Need, notBefore core.Time, length time
 // choose returns each need's nodes for a span, or nil. It takes the cheapest, and then those that would stand
 // idle before it for the shortest time.
 func (b *board) choose(needs []plan.Need, s span) [][]int32 {
-	free, since := make([][]int32, b.classes), make([]core.Time, len(b.nodes))
-	for n, node := range b.nodes {
-		if at, ok := b.freeSince(n, s); ok {
-			free[node.Class], since[n] = append(free[node.Class], int32(n)), at
-		}
+	type run struct {
+		first, count int
+		since        core.Time
 	}
-	counts := make([]int32, b.classes)
-	for class, nodes := range free {
-		slices.SortStableFunc(nodes, func(m, n int32) int { return cmp.Compare(since[n], since[m]) })
-		if b.prices != nil {
-			slices.SortStableFunc(nodes, func(m, n int32) int { return b.prices[m].compare(b.prices[n]) })
+	free, counts := make([][]run, b.classes), make([]int32, b.classes)
+	for n, count := range b.runs {
+		if since, ok := b.freeSince(n, s); ok {
+			class := b.nodes[n].Class
+			free[class], counts[class] = append(free[class], run{n, count, since}), counts[class]+int32(count)
 		}
-		counts[class] = int32(len(nodes))
 	}
 	takes, ok := plan.Assign(needs, counts)
 	if !ok {
 		return nil
 	}
+	for _, runs := range free {
+		slices.SortFunc(runs, func(p, q run) int {
+			if b.prices != nil && b.prices[p.first].compare(b.prices[q.first]) != 0 {
+				return b.prices[p.first].compare(b.prices[q.first])
+			}
+			return cmp.Or(cmp.Compare(q.since, p.since), cmp.Compare(p.first, q.first))
+		})
+	}
 	chosen := make([][]int32, len(needs))
 	for i, take := range takes {
 		for class, count := range take {
-			chosen[i], free[class] = append(chosen[i], free[class][:count]...), free[class][count:]
+			for range count {
+				r := &free[class][0]
+				chosen[i] = append(chosen[i], int32(r.first))
+				if r.first, r.count = r.first+1, r.count-1; r.count == 0 {
+					free[class] = free[class][1:]
+				}
+			}
 		}
 		slices.Sort(chosen[i])
 	}

@@ -181,10 +181,13 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 		return b, higher, true
 	}
 	beside := b.clone()
-	for n, from := range blocked {
-		if from != core.Never {
-			beside.take([]int32{int32(n)}, span{from, core.Never})
+	for first, n := 0, 1; first < len(blocked); n++ {
+		if n < len(blocked) && blocked[n] == blocked[first] {
+			continue
+		} else if blocked[first] != core.Never {
+			beside.take(v.everyNode[first:n], span{blocked[first], core.Never})
 		}
+		first = n
 	}
 	if v.roomFor(spec, beside, 1) == nil {
 		return b, higher, false

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -30,6 +32,8 @@ type view struct {
 	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
+	// occupied has the rows of neighbours whose occupancies are the same.
+	occupied [][]int32
 	// lingering has the nodes of the jobs that should have left them by now.
 	lingering []int32
 	// pauses and repeating are for boards.
@@ -59,6 +63,8 @@ type occupancy struct {
 // A waiter is a pending job, and where it is expected to run.
 type waiter struct {
 	*Job
+	// task is its place among an array's.
+	task  int
 	start core.Time
 	nodes []int32
 	// unplanned is set if neither backfill nor the bridge has said where it will run.
@@ -93,8 +99,13 @@ func newView(s *Scan, name string, at core.Time, learned learned) *view {
 	for i := range s.Jobs {
 		v.addJob(&s.Jobs[i])
 	}
-	slices.SortStableFunc(v.queue, func(a, b waiter) int {
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.ID, b.ID))
+	for first, n := 0, 1; first < len(s.Nodes); n++ {
+		if n == len(s.Nodes) || !slices.Equal(v.occupancies[first], v.occupancies[n]) {
+			v.occupied, first = append(v.occupied, v.everyNode[first:n]), n
+		}
+	}
+	slices.SortFunc(v.queue, func(a, b waiter) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.ID, b.ID), cmp.Compare(a.task, b.task))
 	})
 	v.completePlan()
 	return v
@@ -135,7 +146,7 @@ func (v *view) addJob(j *Job) {
 		}
 	case j.State == Queued && j.Label == "":
 		for task := range min(j.Count, 2*maxGuesses+2) {
-			w := waiter{Job: j}
+			w := waiter{Job: j, task: task}
 			if task == 0 {
 				w.start, w.nodes = j.Start, j.Nodes
 			}
@@ -266,14 +277,18 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 	return from
 }
 
+// labelPrefix begins the labels of all that a workflow has in Slurm.
+func labelPrefix(job uint64) string { return strconv.FormatUint(job, 10) + "-" }
+
 // board returns one with the occupancies, as far as they are in the way of a part, which may be nil.
 func (v *view) board(now core.Time, spec *wire.Part) *board {
 	b := newBoard(v.Scan, now)
 	b.pauses, b.repeating = v.pauses, v.repeating
-	for n, occupancies := range v.occupancies {
-		for _, c := range occupancies {
-			if c.label == "" || !owns(spec.GetJob(), c.label) {
-				b.take([]int32{int32(n)}, c.against(spec))
+	own := labelPrefix(spec.GetJob())
+	for _, row := range v.occupied {
+		for _, c := range v.occupancies[row[0]] {
+			if !strings.HasPrefix(c.label, own) {
+				b.take(row, c.against(spec))
 			}
 		}
 	}
