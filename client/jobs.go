@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -181,26 +180,4 @@ func (c *Client) cancel(ctx context.Context, request *tuttiv1.CancelRequest) (*t
 	}
 	response, err := call(ctx, s, writes, api.Cancel, request)
 	return response.GetJob(), err
-}
-
-// Wait returns a job once it has finished, whether or not it succeeded. It rides
-// out failovers and partitions. If ctx ends first, the error is ErrUnavailable.
-func (c *Client) Wait(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
-	return c.WaitUntil(ctx, id)
-}
-
-// WaitUntil is like Wait, but also returns once the job is in one of the states.
-func (c *Client) WaitUntil(ctx context.Context, id uint64, states ...tuttiv1.State) (*tuttiv1.Job, error) {
-	return c.WaitFunc(ctx, id, func(job *tuttiv1.Summary) bool { return slices.Contains(states, job.GetState()) })
-}
-
-// WaitFunc is like Wait, but also returns once enough is true. It calls that after each look at the unfinished job.
-func (c *Client) WaitFunc(ctx context.Context, id uint64, enough func(*tuttiv1.Summary) bool) (*tuttiv1.Job, error) {
-	for began := time.Now(); ; {
-		job, err := c.Peek(ctx, id)
-		if err != nil || jobspec.Finished(job.GetSummary().GetState()) || enough(job.GetSummary()) {
-			return job, err
-		}
-		sleep(ctx, min(10*time.Millisecond+time.Since(began)/16, 2*time.Second))
-	}
 }

@@ -519,7 +519,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Partner_State int32
@@ -572,7 +572,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -4609,6 +4609,272 @@ func (x *HistoryResponse) GetExpiredUntil() float64 {
 	return 0
 }
 
+// EventsRequest keeps the events that match every field that is set.
+type EventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After is a position, or "now". Without it the events begin with the oldest that is kept.
+	// One that is too old, or is from before a restore, is refused as out_of_range.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	User  string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// Ids keeps these jobs, and these arrays with their tasks. The limit is 1,000.
+	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventsRequest) Reset() {
+	*x = EventsRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventsRequest) ProtoMessage() {}
+
+func (x *EventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
+func (*EventsRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *EventsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *EventsRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *EventsRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type EventsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*JobEvent            `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// Position is what to go on after. It is empty at a cluster that keeps its own Slurm, which never has events.
+	Position string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// More is set if the scheduler has events beyond it. Any page may have none.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The position just after one of the events is this epoch, a dash, and the event's number.
+	Epoch         string `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventsResponse) Reset() {
+	*x = EventsResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventsResponse) ProtoMessage() {}
+
+func (x *EventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
+func (*EventsResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *EventsResponse) GetEvents() []*JobEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *EventsResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *EventsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *EventsResponse) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+// JobEvent is one change to a job, as its history has it.
+type JobEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Number counts the events of the job's scheduler, from 1.
+	Number uint64  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Id     uint64  `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Time   float64 `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Event is submitted, promised, moved, started, requeued or held, or the final state: completed, failed, timeout or cancelled.
+	Event string `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
+	// These are as in a Summary.
+	User       string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	Name       string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	ArrayId    uint64 `protobuf:"varint,7,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
+	ArrayIndex uint32 `protobuf:"varint,8,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
+	// Start is the promised time, for promised and moved.
+	Start float64 `protobuf:"fixed64,9,opt,name=start,proto3" json:"start,omitempty"`
+	// ExitCode goes with a final state.
+	ExitCode int32 `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Reason may say why the job was requeued or held, or why it ended.
+	Reason        string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobEvent) Reset() {
+	*x = JobEvent{}
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobEvent) ProtoMessage() {}
+
+func (x *JobEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
+func (*JobEvent) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *JobEvent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *JobEvent) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *JobEvent) GetTime() float64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *JobEvent) GetEvent() string {
+	if x != nil {
+		return x.Event
+	}
+	return ""
+}
+
+func (x *JobEvent) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *JobEvent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobEvent) GetArrayId() uint64 {
+	if x != nil {
+		return x.ArrayId
+	}
+	return 0
+}
+
+func (x *JobEvent) GetArrayIndex() uint32 {
+	if x != nil {
+		return x.ArrayIndex
+	}
+	return 0
+}
+
+func (x *JobEvent) GetStart() float64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *JobEvent) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *JobEvent) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Expired is all that is known of a job or an array that is no longer kept. It is also
 // the detail of the out_of_range error for a call that names it, or repeats its key.
 type Expired struct {
@@ -4624,7 +4890,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4636,7 +4902,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4649,7 +4915,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -4691,7 +4957,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4969,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4982,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -4771,7 +5037,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +5049,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +5062,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -4820,7 +5086,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +5098,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +5111,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -4891,7 +5157,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4903,7 +5169,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4916,7 +5182,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 type NodesResponse struct {
@@ -4944,7 +5210,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5222,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5235,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5051,7 +5317,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5329,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5342,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -5162,7 +5428,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5440,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5453,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -5240,7 +5506,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5518,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5531,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -5284,7 +5550,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5562,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5575,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Window) GetName() string {
@@ -5360,7 +5626,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5372,7 +5638,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5385,7 +5651,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -5419,7 +5685,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5697,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5710,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -5480,7 +5746,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5758,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5771,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Reservation) GetName() string {
@@ -5601,7 +5867,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5879,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5892,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -5689,7 +5955,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5967,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5980,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -5742,7 +6008,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +6020,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6033,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -5861,7 +6127,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +6139,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6152,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -5909,7 +6175,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5921,7 +6187,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5934,7 +6200,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -5972,7 +6238,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5984,7 +6250,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5997,7 +6263,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6066,7 +6332,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6344,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6357,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -6158,7 +6424,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6170,7 +6436,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6183,7 +6449,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Partner) GetName() string {
@@ -6259,7 +6525,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6271,7 +6537,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6284,7 +6550,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -6323,7 +6589,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +6601,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +6614,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -6468,7 +6734,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6480,7 +6746,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6493,7 +6759,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -6554,7 +6820,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6566,7 +6832,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6579,7 +6845,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -6598,7 +6864,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6610,7 +6876,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6623,7 +6889,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -6650,7 +6916,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6662,7 +6928,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6675,7 +6941,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Standing) GetAccount() string {
@@ -6734,7 +7000,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6746,7 +7012,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6759,7 +7025,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -6804,7 +7070,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +7082,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +7095,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -6872,7 +7138,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6884,7 +7150,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6935,7 +7201,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6947,7 +7213,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7011,7 +7277,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7023,7 +7289,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7078,7 +7344,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7090,7 +7356,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7103,7 +7369,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -7132,7 +7398,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7144,7 +7410,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7157,7 +7423,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -7194,7 +7460,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7206,7 +7472,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7219,7 +7485,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -7256,7 +7522,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7268,7 +7534,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7281,7 +7547,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -7706,7 +7972,30 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12$\n" +
-	"\rexpired_until\x18\xfe\x03 \x01(\x01R\fexpiredUntil\"Z\n" +
+	"\rexpired_until\x18\xfe\x03 \x01(\x01R\fexpiredUntil\"K\n" +
+	"\rEventsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\x82\x01\n" +
+	"\x0eEventsResponse\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.tutti.v1.JobEventR\x06events\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\tR\x05epoch\"\x8b\x02\n" +
+	"\bJobEvent\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x01R\x04time\x12\x14\n" +
+	"\x05event\x18\x04 \x01(\tR\x05event\x12\x12\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x19\n" +
+	"\barray_id\x18\a \x01(\x04R\aarrayId\x12\x1f\n" +
+	"\varray_index\x18\b \x01(\rR\n" +
+	"arrayIndex\x12\x14\n" +
+	"\x05start\x18\t \x01(\x01R\x05start\x12\x1b\n" +
+	"\texit_code\x18\n" +
+	" \x01(\x05R\bexitCode\x12\x16\n" +
+	"\x06reason\x18\v \x01(\tR\x06reason\"Z\n" +
 	"\aExpired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x18\n" +
@@ -7946,7 +8235,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
 	"\x12\x10\n" +
-	"\fCAUSE_CAPPED\x10\v2\xcf\t\n" +
+	"\fCAUSE_CAPPED\x10\v2\xcb\n" +
+	"\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -7961,7 +8251,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06Change\x12\x17.tutti.v1.ChangeRequest\x1a\x18.tutti.v1.ChangeResponse\x12;\n" +
 	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x128\n" +
 	"\x05Visit\x12\x16.tutti.v1.VisitRequest\x1a\x17.tutti.v1.VisitResponse\x12>\n" +
-	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
+	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x12;\n" +
+	"\x06Events\x12\x17.tutti.v1.EventsRequest\x1a\x18.tutti.v1.EventsResponse\x12=\n" +
+	"\x06Follow\x12\x17.tutti.v1.EventsRequest\x1a\x18.tutti.v1.EventsResponse0\x01\x128\n" +
 	"\x05Usage\x12\x16.tutti.v1.UsageRequest\x1a\x17.tutti.v1.UsageResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
@@ -7982,7 +8274,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -8036,43 +8328,46 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*SignalResponse)(nil),             // 49: tutti.v1.SignalResponse
 	(*HistoryRequest)(nil),             // 50: tutti.v1.HistoryRequest
 	(*HistoryResponse)(nil),            // 51: tutti.v1.HistoryResponse
-	(*Expired)(nil),                    // 52: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 53: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 54: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 55: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 56: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 57: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 58: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 59: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 60: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 61: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 62: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 63: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 64: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 65: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 66: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 67: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 68: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 69: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 70: tutti.v1.Offer
-	(*Terms)(nil),                      // 71: tutti.v1.Terms
-	(*Partner)(nil),                    // 72: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 73: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 74: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 75: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 76: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 77: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 78: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 79: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 80: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 81: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 82: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 83: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 84: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 85: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 86: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 87: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 88: tutti.v1.Terms.Cluster
+	(*EventsRequest)(nil),              // 52: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 53: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 54: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 55: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 56: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 57: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 58: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 59: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 60: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 61: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 62: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 63: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 64: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 65: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 66: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 67: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 68: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 69: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 70: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 71: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 72: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 73: tutti.v1.Offer
+	(*Terms)(nil),                      // 74: tutti.v1.Terms
+	(*Partner)(nil),                    // 75: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 76: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 77: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 78: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 79: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 80: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 81: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 82: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 83: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 84: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 85: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 86: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 87: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 88: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 89: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 90: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 91: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -8086,7 +8381,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	81,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	84,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
 	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
@@ -8106,15 +8401,15 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	9,   // 28: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
 	20,  // 29: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	9,   // 30: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	82,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	85,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	9,   // 32: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	3,   // 33: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
 	23,  // 34: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
 	25,  // 35: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
 	20,  // 36: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	52,  // 37: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	55,  // 37: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
 	40,  // 38: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	52,  // 39: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	55,  // 39: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
 	14,  // 40: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
 	41,  // 41: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
 	11,  // 42: tutti.v1.Details.array:type_name -> tutti.v1.Array
@@ -8127,86 +8422,91 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	20,  // 49: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
 	6,   // 50: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
 	20,  // 51: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	83,  // 52: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	86,  // 52: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
 	16,  // 53: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
 	20,  // 54: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
 	20,  // 55: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	2,   // 56: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 57: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	55,  // 58: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	58,  // 59: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	61,  // 60: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	58,  // 61: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	84,  // 62: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 63: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	61,  // 64: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 65: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	85,  // 66: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	86,  // 67: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	64,  // 68: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	64,  // 69: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	69,  // 70: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	70,  // 71: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	72,  // 72: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	87,  // 73: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	88,  // 74: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 75: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	69,  // 76: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	71,  // 77: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	70,  // 78: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	75,  // 79: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 80: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	78,  // 81: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 82: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 83: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	52,  // 84: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	52,  // 85: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 86: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	28,  // 87: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	30,  // 88: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	32,  // 89: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	34,  // 90: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	36,  // 91: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	38,  // 92: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	42,  // 93: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	73,  // 94: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	76,  // 95: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	44,  // 96: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	46,  // 97: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	48,  // 98: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	79,  // 99: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	50,  // 100: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	53,  // 101: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	56,  // 102: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	59,  // 103: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	62,  // 104: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	67,  // 105: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	65,  // 106: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	29,  // 107: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	31,  // 108: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	33,  // 109: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	35,  // 110: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	37,  // 111: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	39,  // 112: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	43,  // 113: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	74,  // 114: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	77,  // 115: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	45,  // 116: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	47,  // 117: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	49,  // 118: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	80,  // 119: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	51,  // 120: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	54,  // 121: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	57,  // 122: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	60,  // 123: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	63,  // 124: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	68,  // 125: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	66,  // 126: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	107, // [107:127] is the sub-list for method output_type
-	87,  // [87:107] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	54,  // 56: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 57: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 58: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	58,  // 59: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	61,  // 60: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	64,  // 61: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	61,  // 62: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	87,  // 63: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 64: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	64,  // 65: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 66: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	88,  // 67: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	89,  // 68: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	67,  // 69: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	67,  // 70: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	72,  // 71: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	73,  // 72: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	75,  // 73: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	90,  // 74: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	91,  // 75: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 76: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	72,  // 77: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	74,  // 78: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	73,  // 79: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	78,  // 80: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 81: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	81,  // 82: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 83: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 84: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	55,  // 85: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	55,  // 86: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 87: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	28,  // 88: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	30,  // 89: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	32,  // 90: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	34,  // 91: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	36,  // 92: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	38,  // 93: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	42,  // 94: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	76,  // 95: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	79,  // 96: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	44,  // 97: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	46,  // 98: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	48,  // 99: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	82,  // 100: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	50,  // 101: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 102: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	52,  // 103: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	56,  // 104: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	59,  // 105: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	62,  // 106: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	65,  // 107: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	70,  // 108: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	68,  // 109: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	29,  // 110: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	31,  // 111: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	33,  // 112: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	35,  // 113: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	37,  // 114: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	39,  // 115: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	43,  // 116: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	77,  // 117: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	80,  // 118: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	45,  // 119: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	47,  // 120: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	49,  // 121: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	83,  // 122: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	51,  // 123: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 124: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	53,  // 125: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	57,  // 126: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	60,  // 127: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	63,  // 128: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	66,  // 129: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	71,  // 130: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	69,  // 131: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	110, // [110:132] is the sub-list for method output_type
+	88,  // [88:110] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -8221,11 +8521,11 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[56].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[59].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[58].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[61].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -8237,7 +8537,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ var verbs = []verb{
 	{"after", newAfterCommand},
 	{"priority", newPriorityCommand},
 	{"wait", newWaitCommand},
+	{"events", newEventsCommand},
 	{"output", newOutputCommand},
 	{"alloc", newAllocCommand},
 	{"exec", newExecCommand},

@@ -7,7 +7,6 @@ import (
 	"log"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,12 +46,16 @@ Interrupting the wait leaves the jobs alone.
 
 With --for start, the wait ends when they have all started, and with --for promise
 when every workflow has an agreed start and every ordinary job has started. The exit
-code is then 0 unless one of them ended without starting.`,
+code is then 0 unless one of them ended without starting.
+
+With --any, the wait ends with the first of the jobs, which decides the exit code.`,
 		Example: `  tutti wait 17000 && ./analyse
   tutti wait 17000 18001 --timeout 2h
+  tutti wait --any 17000 18000 19000 --json | jq '.[0].id'
   tutti wait 17000 --for promise --json | jq '.[0].start'`,
 	}
 	word := cmd.Flags().String("for", "end", "what to wait for: the `promise`, the start or the end")
+	anyOne := cmd.Flags().Bool("any", false, "wait only for the first of the jobs, and print that one")
 	return asUserVerb(cmd, 0, func(ctx context.Context, v *userVerb, args []string) error {
 		m, known := milestones[*word]
 		if !known {
@@ -64,14 +67,7 @@ code is then 0 unless one of them ended without starting.`,
 		if err != nil {
 			return err
 		}
-		notices := log.New(v.stderr, "", 0)
-		jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Job, error) {
-			job, err := v.waitFor(ctx, id, m, notices)
-			if errors.Is(err, context.DeadlineExceeded) {
-				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
-			}
-			return job, err
-		})
+		jobs, err := v.waitForAll(ctx, ids, m, *anyOne)
 		errs := []error{err}
 		if v.json {
 			errs = append(errs, v.printJSON(eachAsJSON(jobs, finishedAsJSON)))
@@ -87,40 +83,64 @@ code is then 0 unless one of them ended without starting.`,
 	})
 }
 
-// waitFor returns a job once it has passed a milestone. An array passes one with its first task. It says once if the job is held.
-func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone, notices *log.Logger) (*tuttiv1.Job, error) {
-	promised := func(job *tuttiv1.Summary) bool { return job.State == tuttiv1.State_STATE_PROMISED }
-	// An ensemble's own state shows its tasks' starts, and not their promises.
-	for began := time.Now(); slices.Contains(m.states, tuttiv1.State_STATE_PROMISED); {
-		asked := time.Now()
-		job, err := v.Peek(ctx, id)
-		if err != nil {
-			return nil, err
-		} else if job.Summary.ArrayId != id || job.Summary.State != tuttiv1.State_STATE_WAITING {
-			break
+// waitForAll returns the jobs that have passed a milestone, in order, and the errors of the rest. With anyOne, the first of either is all.
+func (v *userVerb) waitForAll(ctx context.Context, ids []uint64, m milestone, anyOne bool) (passed []*tuttiv1.Job, _ error) {
+	type result struct {
+		id  uint64
+		job *tuttiv1.Job
+		err error
+	}
+	distinct, notices := slices.Compact(slices.Sorted(slices.Values(ids))), log.New(v.stderr, "", 0)
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	watcher := v.Watch(waiting, distinct...)
+	defer watcher.Close()
+	done, results := make(chan result), map[uint64]result{}
+	for _, id := range distinct {
+		go func() {
+			job, err := watcher.Until(id, v.hasPassed(waiting, m, notices))
+			if errors.Is(err, context.DeadlineExceeded) {
+				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
+			}
+			done <- result{id, job, aboutJob(id, err)}
+		}()
+	}
+	for range distinct {
+		if r := <-done; !anyOne || len(results) == 0 {
+			results[r.id] = r
 		}
-		tasks, err := v.List(ctx, client.Filter{IDs: []uint64{id}, SkipEstimates: true})
-		if err != nil || slices.ContainsFunc(tasks, promised) {
-			return job, err
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(20*time.Millisecond+time.Since(began)/16, 2*time.Second) + 4*time.Since(asked)):
+		if anyOne {
+			stop()
 		}
 	}
-	told := false
-	return v.WaitFunc(ctx, id, func(job *tuttiv1.Summary) bool {
-		passed := slices.Contains(m.states, job.State)
-		if !passed && slices.Equal(m.states, milestones["start"].states) && job.ArrayId != id {
-			whole, err := v.Peek(ctx, id) // The next round reports a failure.
-			passed = err == nil && jobspec.HasRun(whole)
+	var errs []error
+	for _, id := range ids {
+		if r, ok := results[id]; ok && r.err == nil {
+			passed = append(passed, r.job)
+		} else {
+			errs = append(errs, r.err)
 		}
-		if !passed && !told && jobspec.Held(job.Cause) {
+	}
+	return passed, errors.Join(errs...)
+}
+
+// hasPassed returns a test for one unfinished job. An array passes a milestone with its first task. It says once if the job is held.
+func (v *userVerb) hasPassed(ctx context.Context, m milestone, notices *log.Logger) func(*tuttiv1.Job) bool {
+	told := false
+	return func(job *tuttiv1.Job) bool {
+		s := job.Summary
+		passed := slices.Contains(m.states, s.State) || slices.Equal(m.states, milestones["start"].states) && jobspec.HasRun(job)
+		// An ensemble's own state shows its tasks' starts, and not their promises.
+		if s.ArrayId == s.Id && s.State == tuttiv1.State_STATE_WAITING && slices.Contains(m.states, tuttiv1.State_STATE_PROMISED) {
+			tasks, _ := v.List(ctx, client.Filter{IDs: []uint64{s.Id}, SkipEstimates: true}) // The next look reports a failure.
+			passed = slices.ContainsFunc(tasks, func(task *tuttiv1.Summary) bool { return slices.Contains(m.states, task.State) })
+		}
+		if !passed && !told && jobspec.Held(s.Cause) {
 			told = true
-			notices.Printf("%s. The wait goes on.", describeJob(job))
+			notices.Printf("%s. The wait goes on.", describeJob(s))
 		}
 		return passed
-	})
+	}
 }
 
 // finishedAsJSON drops the job's environments, since a wait's output often goes to a log.

@@ -54,6 +54,10 @@ const (
 	SchedulerVisitProcedure = "/tutti.v1.Scheduler/Visit"
 	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
 	SchedulerHistoryProcedure = "/tutti.v1.Scheduler/History"
+	// SchedulerEventsProcedure is the procedure name of the Scheduler's Events RPC.
+	SchedulerEventsProcedure = "/tutti.v1.Scheduler/Events"
+	// SchedulerFollowProcedure is the procedure name of the Scheduler's Follow RPC.
+	SchedulerFollowProcedure = "/tutti.v1.Scheduler/Follow"
 	// SchedulerUsageProcedure is the procedure name of the Scheduler's Usage RPC.
 	SchedulerUsageProcedure = "/tutti.v1.Scheduler/Usage"
 	// SchedulerNodesProcedure is the procedure name of the Scheduler's Nodes RPC.
@@ -167,6 +171,20 @@ var (
 			Procedure:  SchedulerHistoryProcedure,
 		}
 	})
+	schedulerEventsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Events"),
+			Procedure:  SchedulerEventsProcedure,
+		}
+	})
+	schedulerFollowSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Follow"),
+			Procedure:  SchedulerFollowProcedure,
+		}
+	})
 	schedulerUsageSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -241,6 +259,11 @@ type SchedulerClient interface {
 	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Events gives a page of the changes to this scheduler's jobs, in the order in which they were saved.
+	Events(context.Context, *tuttiv1.EventsRequest) (*tuttiv1.EventsResponse, error)
+	// Follow gives what Events would, and then each further page as it comes. One with no events comes about once a second.
+	// It ends with an error when the leader changes. Ask again from the last position.
+	Follow(context.Context, *tuttiv1.EventsRequest) (SchedulerFollowClientStream, error)
 	// Usage adds up what this scheduler's finished jobs were charged in a period, whether or not they have expired.
 	Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -259,6 +282,26 @@ type SchedulerClient interface {
 // clients may share a single connect.Client.
 func NewSchedulerClient(client *connect.Client) SchedulerClient {
 	return &schedulerClient{client: client}
+}
+
+// SchedulerFollowClientStream is the client stream for the Scheduler's Follow RPC.
+type SchedulerFollowClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s SchedulerFollowClientStream) Receive() (*tuttiv1.EventsResponse, error) {
+	var res tuttiv1.EventsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s SchedulerFollowClientStream) Close() error {
+	return s.stream.Close()
 }
 
 // SchedulerHandler is an implementation of the tutti.v1.Scheduler service.
@@ -291,6 +334,11 @@ type SchedulerHandler interface {
 	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Events gives a page of the changes to this scheduler's jobs, in the order in which they were saved.
+	Events(context.Context, *tuttiv1.EventsRequest) (*tuttiv1.EventsResponse, error)
+	// Follow gives what Events would, and then each further page as it comes. One with no events comes about once a second.
+	// It ends with an error when the leader changes. Ask again from the last position.
+	Follow(context.Context, *tuttiv1.EventsRequest, SchedulerFollowServerStream) error
 	// Usage adds up what this scheduler's finished jobs were charged in a period, whether or not they have expired.
 	Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -323,6 +371,8 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerSignalSpec(), Handler: adapter.signal},
 		connect.Method{Spec: schedulerVisitSpec(), Handler: adapter.visit},
 		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
+		connect.Method{Spec: schedulerEventsSpec(), Handler: adapter.events},
+		connect.Method{Spec: schedulerFollowSpec(), Handler: adapter.follow},
 		connect.Method{Spec: schedulerUsageSpec(), Handler: adapter.usage},
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
@@ -330,6 +380,21 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerPartnersSpec(), Handler: adapter.partners},
 		connect.Method{Spec: schedulerReserveSpec(), Handler: adapter.reserve},
 	)
+}
+
+// SchedulerFollowServerStream is the server stream for the Scheduler's Follow RPC.
+type SchedulerFollowServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s SchedulerFollowServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s SchedulerFollowServerStream) Send(res *tuttiv1.EventsResponse) error {
+	return s.stream.Send(res)
 }
 
 // UnimplementedSchedulerHandler returns CodeUnimplemented from all methods.
@@ -389,6 +454,14 @@ func (UnimplementedSchedulerHandler) Visit(context.Context, *tuttiv1.VisitReques
 
 func (UnimplementedSchedulerHandler) History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.History is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Events(context.Context, *tuttiv1.EventsRequest) (*tuttiv1.EventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Events is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Follow(context.Context, *tuttiv1.EventsRequest, SchedulerFollowServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Follow is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error) {
@@ -529,6 +602,22 @@ func (c *schedulerClient) History(ctx context.Context, req *tuttiv1.HistoryReque
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *schedulerClient) Events(ctx context.Context, req *tuttiv1.EventsRequest) (*tuttiv1.EventsResponse, error) {
+	var res tuttiv1.EventsResponse
+	if err := c.client.CallUnary(ctx, schedulerEventsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Follow(ctx context.Context, req *tuttiv1.EventsRequest) (SchedulerFollowClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, schedulerFollowSpec(), req)
+	if err != nil {
+		return SchedulerFollowClientStream{}, err
+	}
+	return SchedulerFollowClientStream{stream: stream}, nil
 }
 
 func (c *schedulerClient) Usage(ctx context.Context, req *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error) {
@@ -747,6 +836,26 @@ func (h schedulerHandler) history(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h schedulerHandler) events(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.EventsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Events(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) follow(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.EventsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.Follow(ctx, &req, SchedulerFollowServerStream{stream: stream})
 }
 
 func (h schedulerHandler) usage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

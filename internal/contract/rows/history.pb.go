@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	tuttiv1 "tutti/api/tuttiv1"
 	unsafe "unsafe"
 )
 
@@ -578,6 +579,176 @@ func (*Verbatim) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_history_proto_rawDescGZIP(), []int{7}
 }
 
+// EventHead says how far a scheduler's events have come.
+type EventHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch is zero after a restore, until a leader has begun a new one.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Last is the number of the latest event, and expired that of the latest which is no longer kept.
+	Last    uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Expired uint64 `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	// Oldest is no later than the time at which the first that is kept was saved.
+	Oldest        int64 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventHead) Reset() {
+	*x = EventHead{}
+	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventHead) ProtoMessage() {}
+
+func (x *EventHead) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventHead.ProtoReflect.Descriptor instead.
+func (*EventHead) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EventHead) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EventHead) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *EventHead) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
+func (x *EventHead) GetOldest() int64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+// EventPage has some events of one batch.
+type EventPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*tuttiv1.JobEvent    `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Saved         int64                  `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventPage) Reset() {
+	*x = EventPage{}
+	mi := &file_tutti_rows_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventPage) ProtoMessage() {}
+
+func (x *EventPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
+func (*EventPage) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EventPage) GetEvents() []*tuttiv1.JobEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *EventPage) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+// EventPageTime reads an EventPage without its events.
+type EventPageTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Saved         int64                  `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventPageTime) Reset() {
+	*x = EventPageTime{}
+	mi := &file_tutti_rows_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventPageTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventPageTime) ProtoMessage() {}
+
+func (x *EventPageTime) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventPageTime.ProtoReflect.Descriptor instead.
+func (*EventPageTime) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EventPageTime) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
 type LateWord_Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -588,7 +759,7 @@ type LateWord_Attempt struct {
 
 func (x *LateWord_Attempt) Reset() {
 	*x = LateWord_Attempt{}
-	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	mi := &file_tutti_rows_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +771,7 @@ func (x *LateWord_Attempt) String() string {
 func (*LateWord_Attempt) ProtoMessage() {}
 
 func (x *LateWord_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	mi := &file_tutti_rows_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +806,7 @@ var File_tutti_rows_history_proto protoreflect.FileDescriptor
 const file_tutti_rows_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/rows/history.proto\x12\n" +
-	"tutti.rows\"#\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"#\n" +
 	"\vHistoryMark\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x03R\x05ended\"\x90\x01\n" +
 	"\vHistoryHead\x12\x16\n" +
@@ -683,7 +854,17 @@ const file_tutti_rows_history_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x05R\x05group\"\n" +
 	"\n" +
-	"\bVerbatimB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\bVerbatim\"g\n" +
+	"\tEventHead\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\x04R\aexpired\x12\x16\n" +
+	"\x06oldest\x18\x04 \x01(\x03R\x06oldest\"M\n" +
+	"\tEventPage\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.tutti.v1.JobEventR\x06events\x12\x14\n" +
+	"\x05saved\x18\x02 \x01(\x03R\x05saved\"%\n" +
+	"\rEventPageTime\x12\x14\n" +
+	"\x05saved\x18\x02 \x01(\x03R\x05savedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_history_proto_rawDescOnce sync.Once
@@ -697,7 +878,7 @@ func file_tutti_rows_history_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_history_proto_rawDescData
 }
 
-var file_tutti_rows_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_rows_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_rows_history_proto_goTypes = []any{
 	(*HistoryMark)(nil),      // 0: tutti.rows.HistoryMark
 	(*HistoryHead)(nil),      // 1: tutti.rows.HistoryHead
@@ -707,15 +888,20 @@ var file_tutti_rows_history_proto_goTypes = []any{
 	(*Endings)(nil),          // 5: tutti.rows.Endings
 	(*LateWord)(nil),         // 6: tutti.rows.LateWord
 	(*Verbatim)(nil),         // 7: tutti.rows.Verbatim
-	(*LateWord_Attempt)(nil), // 8: tutti.rows.LateWord.Attempt
+	(*EventHead)(nil),        // 8: tutti.rows.EventHead
+	(*EventPage)(nil),        // 9: tutti.rows.EventPage
+	(*EventPageTime)(nil),    // 10: tutti.rows.EventPageTime
+	(*LateWord_Attempt)(nil), // 11: tutti.rows.LateWord.Attempt
+	(*tuttiv1.JobEvent)(nil), // 12: tutti.v1.JobEvent
 }
 var file_tutti_rows_history_proto_depIdxs = []int32{
-	8, // 0: tutti.rows.LateWord.attempts:type_name -> tutti.rows.LateWord.Attempt
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	11, // 0: tutti.rows.LateWord.attempts:type_name -> tutti.rows.LateWord.Attempt
+	12, // 1: tutti.rows.EventPage.events:type_name -> tutti.v1.JobEvent
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_history_proto_init() }
@@ -730,7 +916,7 @@ func file_tutti_rows_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_history_proto_rawDesc), len(file_tutti_rows_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -146,9 +147,28 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 			},
 		})
 	}
+	serveEvents(server)
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, server)
 	return mux
+}
+
+// serveEvents has every job that a reader names change each few milliseconds, so that a wait goes by the answers to Get.
+func serveEvents(server *connect.Server) {
+	server.Register(connect.Method{
+		Spec: connect.Spec{StreamType: connect.StreamTypeUnary, Procedure: tuttiv1connect.SchedulerEventsProcedure},
+		Handler: func(_ context.Context, _ connect.Spec, stream connect.ServerStream) error {
+			request, page := &tuttiv1.EventsRequest{}, &tuttiv1.EventsResponse{Position: "mock-0", More: true}
+			if err := stream.Receive(request); err != nil {
+				return err
+			}
+			for _, id := range request.Ids {
+				page.Events = append(page.Events, &tuttiv1.JobEvent{Id: id})
+			}
+			time.Sleep(5 * time.Millisecond)
+			return stream.Send(page)
+		},
+	})
 }
 
 func must[T any](value T, err error) T {

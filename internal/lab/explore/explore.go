@@ -273,6 +273,7 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	if r.hasScripts() {
 		r.aimAtExits(dice{rand.New(rand.NewPCG(r.seed, 44))})
 	}
+	readers := r.followEvents()
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
@@ -283,6 +284,9 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	var charges bill
 	if stuck == nil {
 		charges, stuck = r.readBill()
+	}
+	if stuck == nil {
+		stuck = r.checkEvents(readers, charges.jobs)
 	}
 	played, err := r.sim.Finish()
 	if err != nil {

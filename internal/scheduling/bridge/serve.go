@@ -50,6 +50,8 @@ func (b *Bridge) Serve(call *core.Call) {
 		b.env.Reply(call, &tuttiv1.DetailsResponse{}, nil)
 	case *tuttiv1.HistoryRequest:
 		b.env.Reply(call, &tuttiv1.HistoryResponse{}, nil)
+	case *tuttiv1.EventsRequest:
+		b.env.Reply(call, &tuttiv1.EventsResponse{}, nil)
 	case *tuttiv1.UsageRequest:
 		b.env.Reply(call, &tuttiv1.UsageResponse{}, nil)
 	case *tuttiv1.ShareRequest:

@@ -142,6 +142,7 @@ func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 
 // Advance implements core.StateMachine.
 func (c *Child) Advance() core.Time {
+	defer c.lobby.Events.EndBatch()
 	defer c.planner.EndBatch()
 	now := c.env.Now()
 	c.fleet.CatchUp()

@@ -177,6 +177,8 @@ func (c *Child) archiveLost(old fleet.OldStart) {
 	if jobspec.CameToItsEnd(run) {
 		state = jobspec.StateOf(run.Outcome)
 	}
+	c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted, Time: core.Time(row.Submitted).Seconds()})
+	c.publishStart(row, run)
 	c.finish(row, state, run.Ended, jobspec.SubmissionLost+"; "+jobspec.OldStartReport(run))
 	c.record(row)
 	c.chargeOld(old)

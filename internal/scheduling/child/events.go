@@ -6,7 +6,10 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // withAttempt returns a history with the events of an attempt that has started, in order among those that were noted as it ran.
@@ -19,4 +22,15 @@ func withAttempt(history []*tuttiv1.Event, run *wire.RunStatus) []*tuttiv1.Event
 	history = slices.Concat(history, events)
 	slices.SortStableFunc(history[from:], func(a, b *tuttiv1.Event) int { return cmp.Compare(max(a.At, start), max(b.At, start)) })
 	return history
+}
+
+func (c *Child) publish(row *rows.ChildJob, event *tuttiv1.JobEvent) {
+	c.lobby.Publish(row.Id, row.Spec, row.Ticket, event)
+}
+
+// publishStart tells of a run's start, if it has had one. Nothing follows a job's final state, even if its start is heard of later.
+func (c *Child) publishStart(row *rows.ChildJob, run *wire.RunStatus) {
+	if run.Started != 0 && !jobspec.Finished(row.State) {
+		c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventStarted, Time: core.Time(run.Started).Seconds()})
+	}
 }

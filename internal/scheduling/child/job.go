@@ -72,6 +72,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 	j := newJob(c.cluster, row)
 	c.addJob(j)
 	c.saveJob(j)
+	c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted, Time: submitted.Seconds()})
 	if !j.queued() {
 		return
 	}
@@ -117,7 +118,12 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 }
 
 func (c *Child) followJob(j *job, run *fleet.Run) {
+	started := run.Status.GetStarted() != 0
 	o := &occupant{run: run, owner: j.Owner, nodes: j.Asked(), changed: func() {
+		if !started && run.Status.Started != 0 {
+			started = true
+			c.publishStart(j.row, run.Status)
+		}
 		c.keepPlace(j, run)
 		c.jobChanged(j, run.Status)
 	}}
@@ -199,14 +205,14 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		row.History = withAttempt(row.History, status)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
-	switch {
-	case lobby.Recalled(row.Ticket, row.Attempt):
-		c.note(j, "requeued: "+lobby.WhyRecalled(row.Ticket))
-	case row.Restored:
-		c.note(j, "requeued: it began before a restore")
-	default:
-		c.note(j, "requeued: "+lossOf(status))
+	why := lossOf(status)
+	if lobby.Recalled(row.Ticket, row.Attempt) {
+		why = lobby.WhyRecalled(row.Ticket)
+	} else if row.Restored {
+		why = "it began before a restore"
 	}
+	c.note(j, "requeued: "+why)
+	c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventRequeued, Time: c.env.Now().Seconds(), Reason: why})
 	jobspec.DateRequeue(row.History, status)
 	if !row.Restored {
 		j.noteLate(j.ending(status))
@@ -285,6 +291,8 @@ func (c *Child) record(row *rows.ChildJob) {
 	charged := row.NodeSeconds + jobspec.Used(row.Spec.Pieces[0].Nodes, row.Run)
 	if row.Charged != nil {
 		row.Corrections = jobspec.Correct(row.Corrections, c.env.Now(), c.cluster.Name, charged-*row.Charged)
+	} else {
+		c.publish(row, &tuttiv1.JobEvent{Event: jobspec.Word(row.State), Time: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(), Reason: row.Reason})
 	}
 	row.Charged = &charged
 	c.lobby.History.Put(row.Id, row)

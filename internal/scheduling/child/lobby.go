@@ -106,7 +106,12 @@ func (c *Child) change(j *job, edit func(*job)) {
 	}
 }
 
-func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
+func (c host) Note(id uint64, text string) {
+	j := c.jobs.get(id)
+	if c.note(j, text); jobspec.IsHold(text) {
+		c.publish(j.row, &tuttiv1.JobEvent{Event: jobspec.EventHeld, Time: c.env.Now().Seconds(), Reason: text})
+	}
+}
 
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
 

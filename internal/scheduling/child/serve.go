@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -41,6 +42,10 @@ func (c *Child) Serve(call *core.Call) {
 		c.lobby.Details(call, request.Ids, c.liveFacts)
 	case *tuttiv1.HistoryRequest:
 		err = c.lobby.History.Search(call, request)
+	case *tuttiv1.EventsRequest:
+		c.lobby.Events.Serve(call, request)
+	case history.AwaitEvents:
+		c.lobby.Events.Await(call, request)
 	case *tuttiv1.UsageRequest:
 		err = c.lobby.History.Usage(call, request)
 	case *tuttiv1.StatusRequest:

@@ -84,6 +84,9 @@ func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, r
 	row, status := j.row, late.GetRun()
 	if late != nil {
 		started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
+		if !slices.ContainsFunc(row.History, jobspec.IsStart) {
+			c.publishStart(row, status)
+		}
 		row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
 		row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
 		row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Asked(), status))

@@ -1,11 +1,37 @@
 package jobspec
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"tutti/api/tuttiv1"
 )
+
+// The words of events, beside those of the final states.
+const (
+	EventSubmitted = "submitted"
+	EventPromised  = "promised"
+	EventMoved     = "moved"
+	EventStarted   = "started"
+	EventRequeued  = "requeued"
+	EventHeld      = "held"
+)
+
+// EventLabel names an event's job as its owner knows it, such as "17001_4 (sweep)".
+func EventLabel(event *tuttiv1.JobEvent) string {
+	label := fmt.Sprint(event.Id)
+	if event.ArrayId != 0 && event.ArrayId != event.Id {
+		label = fmt.Sprint(event.ArrayId, "_", event.ArrayIndex)
+	}
+	if event.Name != "" {
+		label += " (" + event.Name + ")"
+	}
+	return label
+}
+
+// IsHold reports whether a note for a job's history says that it has been held.
+func IsHold(note string) bool { return strings.HasPrefix(note, EventHeld) }
 
 // IsStart reports whether an event of a job's history is an attempt's start.
 func IsStart(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "started on ") }

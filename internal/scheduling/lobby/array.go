@@ -52,6 +52,7 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	l.arrays[id] = a
 	l.countArray(a, 1)
 	l.env.Put(core.NumberKey(specTable, id), l.Scripts.Stow(id, spec))
+	l.publishArray(a, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted, Time: l.env.Now().Seconds()})
 	for range indices {
 		l.host.NewID()
 	}
@@ -174,7 +175,9 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 	l.countArray(a, -1)
 	l.env.Delete(core.NumberKey(arrayTable, a.row.Id))
 	l.env.Put(core.NumberKey(finishedTable, a.row.Id), a.row)
-	l.tellEnd(a.row.Id, worst(a.row.Over))
+	over := a.row.Over
+	l.publishArray(a, &tuttiv1.JobEvent{Event: jobspec.Word(worst(over)), Time: core.Time(over.Ended).Seconds(), ExitCode: over.ExitCode, Reason: inWords(over)})
+	l.tellEnd(a.row.Id, worst(over))
 }
 
 func (l *Lobby) cancelArray(a *array, reason string, forDependency bool) {

@@ -90,6 +90,7 @@ func (l *Lobby) awaitRound() {
 }
 
 func (l *Lobby) beginRound() {
+	l.Events.Expire()
 	if l.env.Guessing() || !l.History.Posted() {
 		l.awaitRound()
 		return

@@ -160,6 +160,8 @@ type Lobby struct {
 	MayUpdate func(*tuttiv1.UpdateRequest) error
 	// History has the host's finished jobs.
 	History *history.History
+	// Events has the changes to all its jobs.
+	Events *history.EventLog
 	// Scripts has those of all its jobs and arrays.
 	Scripts *stowage.Stowage
 
@@ -223,7 +225,7 @@ type Lobby struct {
 // New returns the lobby of a group's scheduler, which must run the timers.
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host, records Records) *Lobby {
 	return &Lobby{
-		History: history.New(env, group, records.Finished), Scripts: stowage.New(env),
+		History: history.New(env, group, records.Finished), Events: history.NewEventLog(env, queue, s.Policy.Keep), Scripts: stowage.New(env),
 		records: records, names: map[uint64][]*tuttiv1.Dependency{},
 		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{}, echoes: map[uint64]*echo{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
@@ -233,9 +235,9 @@ func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, ho
 	}
 }
 
-// Owns reports whether a live row is the lobby's.
+// Owns reports whether a live row, or one that a restore changes, is the lobby's.
 func Owns(key core.Key) bool {
-	return key.Table() == arrayTable || key.Table() == sweepTable || key.Table() == fenceTable
+	return key.Table() == arrayTable || key.Table() == sweepTable || key.Table() == fenceTable || key == history.EventHeadKey
 }
 
 // Load restores one of the lobby's rows.
@@ -289,7 +291,9 @@ func (l *Lobby) Requeued(id uint64) {
 	l.noteProgress()
 	if job, ok := l.changeable(id); ok && holdOn(job.Ticket) != 0 {
 		t := revised(job.Ticket)
-		t.Hold = holdOn(t)
+		if t.Hold = holdOn(t); job.Ticket.Hold == 0 {
+			l.host.Note(id, "held as it was requeued")
+		}
 		l.saveTries(id, t)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/history"
 )
 
 // Any job that is unfinished in a backup may have finished, or been cancelled, since. So a restore holds them all.
@@ -83,7 +84,10 @@ func (l *Lobby) setApartIfLate(id uint64) bool {
 
 // Restore returns what one of the lobby's rows becomes, and whether it is kept. No work that it has yet to do lets a job in.
 func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
-	if key.Table() != arrayTable {
+	if key == history.EventHeadKey {
+		value, err := history.RestoreEventHead(value)
+		return value, true, err
+	} else if key.Table() != arrayTable {
 		return nil, false, nil
 	}
 	row := &rows.LobbyArray{}

@@ -36,6 +36,7 @@ func (l *Lobby) WentBack() {
 		l.startFence()
 	}
 	l.host.BeginEpoch()
+	l.Events.BeginEpoch()
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		if a := l.arrays[id]; len(a.row.Chores) > 0 {
 			holdChores(a.row)

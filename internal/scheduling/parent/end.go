@@ -272,6 +272,7 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	} else {
 		r.note(w, 0, "%s", jobspec.Word(state))
 	}
+	r.publish(w, &tuttiv1.JobEvent{Event: jobspec.Word(state), ExitCode: exitCode, Reason: reason})
 	r.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = ended.Seconds(), exitCode

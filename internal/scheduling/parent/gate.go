@@ -123,8 +123,10 @@ func (pt *part) lossOfHold() string {
 func (n *negotiator) promise(w *workflow) {
 	if w.row.Acknowledged == 0 {
 		n.note(w, w.start(), "promised")
+		n.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventPromised})
 	} else {
 		n.note(w, w.start(), "moved earlier")
+		n.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventMoved})
 	}
 	w.row.Acknowledged = w.row.Revision
 	if w.phase == confirming {

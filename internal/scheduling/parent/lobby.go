@@ -39,6 +39,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 		w.phase = fresh
 	}
 	p.note(w, 0, "submitted")
+	p.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted})
 	p.seek(w)
 	if l := w.partedLink(); l != nil { // Its array was accepted before that.
 		l.parting.first = append(l.parting.first, id)
@@ -157,7 +158,12 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	}
 }
 
-func (p host) Note(id uint64, text string) { p.note(p.changing(id), 0, "%s", text) }
+func (p host) Note(id uint64, text string) {
+	w := p.changing(id)
+	if p.note(w, 0, "%s", text); jobspec.IsHold(text) {
+		p.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventHeld, Reason: text})
+	}
+}
 
 func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(id), p.checkReach(id) }
 

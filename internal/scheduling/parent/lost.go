@@ -47,6 +47,9 @@ func (p *Parent) archiveLost() {
 		}
 		if job := p.describeLost(id, last); job != nil {
 			p.lobby.History.Put(id, job)
+			for _, entry := range job.History {
+				p.lobby.Publish(id, job.Spec, nil, &tuttiv1.JobEvent{Event: entry.Text, Time: entry.At})
+			}
 			p.awaitEpilogs(job)
 		}
 		delete(s.found, id)

@@ -34,6 +34,7 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		r.observer.GaveUp() // It never started on every cluster.
 	}
 	r.note(w, 0, "requeued: %s", why)
+	r.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventRequeued, Reason: why})
 	jobspec.DateRequeue(w.row.History, runs...)
 	event := w.row.History[len(w.row.History)-1]
 	if w.menu != nil {

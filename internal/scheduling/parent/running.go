@@ -94,5 +94,6 @@ func (r *runner) markStarted(w *workflow, runs []*wire.RunStatus) {
 	// The news may have been long on its way.
 	history := w.row.History
 	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
+	r.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventStarted})
 	r.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
 }

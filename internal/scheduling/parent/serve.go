@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
@@ -50,6 +51,10 @@ func (p *Parent) Serve(call *core.Call) {
 		p.lobby.Details(call, request.Ids, p.liveFacts)
 	case *tuttiv1.HistoryRequest:
 		err = p.lobby.History.Search(call, request)
+	case *tuttiv1.EventsRequest:
+		p.lobby.Events.Serve(call, request)
+	case history.AwaitEvents:
+		p.lobby.Events.Await(call, request)
 	case *tuttiv1.UsageRequest:
 		err = p.lobby.History.Usage(call, request)
 	case *tuttiv1.PartnersRequest:

@@ -25,6 +25,7 @@ type steps struct {
 
 // Advance runs what is due, and returns when more will be.
 func (p *Parent) Advance() core.Time {
+	defer p.lobby.Events.EndBatch()
 	p.agreeing.inbound.take(p.agreeing.surveyed)
 	s := &p.steps
 	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; {

@@ -53,6 +53,7 @@ type Gateway struct {
 	// forwarders[i] leads to replica i+1.
 	forwarders []*httputil.ReverseProxy
 	seek       Seeker
+	feed       feed
 	leader     atomic.Int32
 	recovered  atomic.Bool
 	uninformed atomic.Bool
@@ -156,7 +157,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer end()
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
-	if isCall(r) {
+	if isCall(r) && !isStream(r) {
 		w = impatientWriter{w, readerPatience}
 	}
 	if forwarded || !g.forward(w, r) {
@@ -171,7 +172,9 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 			g.putOff(w, r, byRate, tooFast(caller.User, limit))
 			return
 		}
-		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
+		if !isStream(r) {
+			defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
+		}
 	}
 	w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
 	if restore := g.credential.Restore; restore != 0 {

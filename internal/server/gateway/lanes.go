@@ -45,6 +45,8 @@ type lanes struct {
 	reports lane
 	// listings are of the whole queue, or of a user with very many jobs.
 	listings lane
+	// events are pages of them. The scheduler itself bounds those that it reads from its disk.
+	events lane
 }
 
 func newLanes(wake func()) lanes {
@@ -57,12 +59,13 @@ func newLanes(wake func()) lanes {
 		lookups:  lane{Queue: queue(admit.Limits{Running: 4096, PerUser: 1024, Floor: 8, Waiting: 8192}), perBatch: 128},
 		reports:  lane{Queue: queue(admit.Limits{Running: 128, PerUser: 16, Floor: 2, Waiting: 4096}), perBatch: 16, large: true},
 		listings: lane{Queue: queue(admit.Limits{Running: 2, PerUser: 1, Waiting: 256, Line: 4, Burst: 32, Brief: patience / 4}), perBatch: 1, large: true},
+		events:   lane{Queue: queue(admit.Limits{Running: 1024, PerUser: 128, Floor: 8, Waiting: 8192}), perBatch: 128},
 	}
 }
 
 // Take appends one batch of admitted calls to calls. Each must get its Done.
 func (g *Gateway) Take(calls []*core.Call) []*core.Call {
-	for _, l := range [...]*lane{&g.lanes.lookups, &g.lanes.changes, &g.lanes.reports, &g.lanes.listings} {
+	for _, l := range [...]*lane{&g.lanes.lookups, &g.lanes.changes, &g.lanes.reports, &g.lanes.listings, &g.lanes.events} {
 		calls = l.Take(calls, l.perBatch)
 	}
 	return calls
