@@ -67,5 +67,5 @@ Its limit does not settle that, since a frozen partner may make its time up. The
 **A narrow piece has no spare (D54-1).** If its prolog hangs, and the idle nodes are promised before a replacement would be back, it loses its start. The audit finds no excuse for that in one of 600 seeds with prologs (4398046513336).
 To plan the replacement only for the lead did not save that start.
 
-A bridge and a partner ignore a commit's wait for epilogs, so after a fall-back a stage-in of theirs may run beside one. Their scripts cannot, since the go waits too.
+A bridge and a partner at first ignored a commit's wait for epilogs (D54-2). That [has been mended](closing-known-rows.md).
 The explorer has no seed with a `node_epilog`.

@@ -137,7 +137,7 @@ func TestAFallBackWaitsForEpilogsAndKeepsItsStart(t *testing.T) {
 	slow := prolog("a[1-4]", 5, 5)
 	slow.Epilog = []float64{90, 90}
 	s.send(0, slow)
-	s.send(1, ailing("a1", trace.Launch))
+	s.send(1, ailing("a[1-2]", trace.Launch)) // Its spare fails too.
 	s.send(2, job("w", "ann", 60, on("a", 1), on("b", 1)))
 	r := s.finish(1000)
 	r.wantCompleted("w")
@@ -150,6 +150,37 @@ func TestAFallBackWaitsForEpilogsAndKeepsItsStart(t *testing.T) {
 				t.Errorf("a prolog began on %s at %.1f, before the epilog on %s had ended", c.Nodes, c.Start, e.Nodes)
 			}
 		}
+	}
+}
+
+func TestAFallBacksStageInAtAPartnerWaitsForEpilogsAtHome(t *testing.T) {
+	s := stageAnd(t, twoSites)
+	programs := prolog("a[1-4]", 5, 5)
+	programs.Epilog = []float64{60, 60}
+	s.send(0, programs)
+	s.send(1, ailing("a[1-2]", trace.Launch))
+	s.send(5, job("w", "ann", 60, on("a", 2), staging(on("b", 1), 400)))
+	r := s.finish(1000)
+	if !slices.ContainsFunc(r.Stages, func(c record.Chore) bool { return c.Attempt > 1 }) {
+		t.Fatalf("want a second stage-in, got %+v", r.Stages)
+	}
+	for _, e := range r.Epilogs {
+		for _, c := range r.Stages {
+			if c.Attempt > e.Attempt && c.Start < *e.End {
+				t.Errorf("a stage-in began on %s at %.1f, before the epilog on %s had ended", c.Nodes, c.Start, e.Nodes)
+			}
+		}
+	}
+}
+
+func TestAJobThatWaitsForNodesWhichOweTheirEpilogsIsToldSo(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("lesson", "tom", 1, on("a", 4), on("b", 4)))
+	s.send(20, job("w", "ann", 30, on("a", 4), on("b", 1)))
+	s.send(35, fault(trace.Kill, parent, trace.AllReplicas, hour))
+	s.send(36, job("next", "bob", 10, on("a", 4)))
+	if shown := s.wantAt(300, "next", pending); !strings.Contains(shown.Reason, "epilogs") || shown.Cause != tuttiv1.Cause_CAUSE_RESOURCES {
+		t.Errorf("it is shown as %v", shown)
 	}
 }
 

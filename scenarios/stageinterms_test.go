@@ -47,6 +47,16 @@ func TestANewLeaderChargesWhatTheLastHadNotOfAStageIn(t *testing.T) {
 	}
 }
 
+// The stage-in ends at 11 s, and waits for its start for longer than its limit. Then one of its nodes is lost, and another stages in.
+func TestAllLeadersTogetherChargeAStageInForAtMostItsLimit(t *testing.T) {
+	s := newStage(t, 4, sim.Options{Full: true})
+	s.send(1, job("w", "ann", 1, staging(on("a", 2), 20), staging(on("a", 1), 400)))
+	s.send(100, fault(trace.Kill, "a", trace.Leader, 5))
+	s.send(120, nodeDown("a1", hour))
+	s.wantAt(300, "w", completed)
+	s.wantCharge("w", 2*(20+1)+200+1, 2)
+}
+
 func TestAJobWhoseStageInWouldOutlastItsReservationIsRefused(t *testing.T) {
 	s := bookingStage(t, sim.Options{})
 	s.send(1, reservation("night", 100, 100, on("a", 2)))

@@ -202,7 +202,9 @@ type BridgeHold struct {
 	// StageIns is as in a Report.
 	StageIns []*wire.RunStatus `protobuf:"bytes,780,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Abandoned has the pilots that were given up during their stage-ins, for as long as their statuses have fences.
-	Abandoned     []*BridgeHold_Piece `protobuf:"bytes,13,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []*BridgeHold_Piece `protobuf:"bytes,13,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// AfterEpilogs is as in the last Commit.
+	AfterEpilogs  bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *BridgeHold) GetAbandoned() []*BridgeHold_Piece {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *BridgeHold) GetAfterEpilogs() bool {
+	if x != nil {
+		return x.AfterEpilogs
+	}
+	return false
 }
 
 // Reservation is one in Slurm. It never changes, but another may replace it.
@@ -818,7 +827,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xd4\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xfa\r\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -837,7 +846,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x12\x19\n" +
 	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x123\n" +
 	"\tstage_ins\x18\x8c\x06 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12:\n" +
-	"\tabandoned\x18\r \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\tabandoned\x1a\xce\x01\n" +
+	"\tabandoned\x18\r \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\tabandoned\x12$\n" +
+	"\rafter_epilogs\x18\xa2* \x01(\bR\fafterEpilogs\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x12\n" +

@@ -977,8 +977,9 @@ type ChildHold struct {
 	Fatal bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// StageIns is as in a Report.
 	StageIns []*wire.RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
-	// StageInsCharged has, for each task, until when its stage-in has been.
+	// StageInsCharged has, for each task, until when its stage-in has been, and stage_ins_spent for how much of its limit.
 	StageInsCharged []int64 `protobuf:"varint,1100,rep,packed,name=stage_ins_charged,json=stageInsCharged,proto3" json:"stage_ins_charged,omitempty"`
+	StageInsSpent   []int64 `protobuf:"varint,1101,rep,packed,name=stage_ins_spent,json=stageInsSpent,proto3" json:"stage_ins_spent,omitempty"`
 	// Room is as in a Report.
 	Room *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
 	// Emptied and payer are as in a Report.
@@ -1165,6 +1166,13 @@ func (x *ChildHold) GetStageIns() []*wire.RunStatus {
 func (x *ChildHold) GetStageInsCharged() []int64 {
 	if x != nil {
 		return x.StageInsCharged
+	}
+	return nil
+}
+
+func (x *ChildHold) GetStageInsSpent() []int64 {
+	if x != nil {
+		return x.StageInsSpent
 	}
 	return nil
 }
@@ -1596,8 +1604,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xe5\n" +
-	"\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\x8e\v\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1620,7 +1627,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
 	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x123\n" +
 	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12+\n" +
-	"\x11stage_ins_charged\x18\xcc\b \x03(\x03R\x0fstageInsCharged\x12%\n" +
+	"\x11stage_ins_charged\x18\xcc\b \x03(\x03R\x0fstageInsCharged\x12'\n" +
+	"\x0fstage_ins_spent\x18\xcd\b \x03(\x03R\rstageInsSpent\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +
 	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\x12\x1e\n" +

@@ -162,6 +162,8 @@ type FleetRun struct {
 	RestartBy int64 `protobuf:"varint,221,opt,name=restart_by,json=restartBy,proto3" json:"restart_by,omitempty"`
 	// RestartAsked is when its owner last asked for that.
 	RestartAsked int64 `protobuf:"varint,8300,opt,name=restart_asked,json=restartAsked,proto3" json:"restart_asked,omitempty"`
+	// ExitedUnasked is when that script then exited by itself, if no order to stop had reached it.
+	ExitedUnasked int64 `protobuf:"varint,8301,opt,name=exited_unasked,json=exitedUnasked,proto3" json:"exited_unasked,omitempty"`
 	// LeadNode is where that script last ran, and script_restarts counts the orders to start it again.
 	LeadNode       int32  `protobuf:"varint,222,opt,name=lead_node,json=leadNode,proto3" json:"lead_node,omitempty"`
 	ScriptRestarts uint32 `protobuf:"varint,223,opt,name=script_restarts,json=scriptRestarts,proto3" json:"script_restarts,omitempty"`
@@ -548,6 +550,13 @@ func (x *FleetRun) GetRestartBy() int64 {
 func (x *FleetRun) GetRestartAsked() int64 {
 	if x != nil {
 		return x.RestartAsked
+	}
+	return 0
+}
+
+func (x *FleetRun) GetExitedUnasked() int64 {
+	if x != nil {
+		return x.ExitedUnasked
 	}
 	return 0
 }
@@ -1773,7 +1782,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xfa\x0e\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa2\x0f\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1829,7 +1838,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
 	"\n" +
 	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12$\n" +
-	"\rrestart_asked\x18\xec@ \x01(\x03R\frestartAsked\x12\x1c\n" +
+	"\rrestart_asked\x18\xec@ \x01(\x03R\frestartAsked\x12&\n" +
+	"\x0eexited_unasked\x18\xed@ \x01(\x03R\rexitedUnasked\x12\x1c\n" +
 	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
 	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
 	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12$\n" +

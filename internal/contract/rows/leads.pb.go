@@ -136,7 +136,9 @@ type Preparation struct {
 	// Until is the end that was planned for the job.
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
 	// Charged is until when its stage-in has been, once that has begun.
-	Charged       int64 `protobuf:"varint,1100,opt,name=charged,proto3" json:"charged,omitempty"`
+	Charged int64 `protobuf:"varint,1100,opt,name=charged,proto3" json:"charged,omitempty"`
+	// Spent is how much of that stage-in's limit has been charged.
+	Spent         int64 `protobuf:"varint,1101,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Preparation) GetUntil() int64 {
 func (x *Preparation) GetCharged() int64 {
 	if x != nil {
 		return x.Charged
+	}
+	return 0
+}
+
+func (x *Preparation) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
 	}
 	return 0
 }
@@ -289,11 +298,12 @@ const file_tutti_rows_leads_proto_rawDesc = "" +
 	"\x06epilog\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x06epilog\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12\x12\n" +
 	"\x04lead\x18\x04 \x01(\x03R\x04lead\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\x03R\x04tail\"T\n" +
+	"\x04tail\x18\x05 \x01(\x03R\x04tail\"k\n" +
 	"\vPreparation\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
-	"\acharged\x18\xcc\b \x01(\x03R\achargedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\acharged\x18\xcc\b \x01(\x03R\acharged\x12\x15\n" +
+	"\x05spent\x18\xcd\b \x01(\x03R\x05spentB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_leads_proto_rawDescOnce sync.Once

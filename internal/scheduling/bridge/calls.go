@@ -156,7 +156,7 @@ func (p *piece) passOrders() {
 			p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 		}
 	case row.Phase != going:
-		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 {
+		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
 			p.answer(&wire.PilotOrders{Stage: p.beginStageIn()})
 		} else if h.near() && !p.latest.Alerted {
 			p.answer(&wire.PilotOrders{Alert: true})

@@ -140,6 +140,25 @@ func TestAPilotOnOtherNodesStagesInOnlyOnceTheLastOneHasStopped(t *testing.T) {
 	}
 }
 
+func TestNoStageInBeginsWhileTheLastAttemptsEpilogsMayRun(t *testing.T) {
+	f, part := &flown{rig: newRig(t)}, partOf(1000, 2)
+	part.Pieces[0].PrepareLimit = 290
+	f.commit(part, 375)
+	repeatCommit := func(afterEpilogs bool) {
+		f.say(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: 1000, Attempt: 1, Revision: 1, AfterEpilogs: afterEpilogs}}})
+	}
+	repeatCommit(true)
+	f.book.standing[1000].row.Tasks[0].PrepareLimit = int64(290 * time.Second)
+	f.reachGate()
+	if f.pass(3); f.wasToldToStage() || !f.report().AfterEpilogs {
+		t.Fatalf("its orders are %v, and its report is %v", f.lastOrders(), f.report())
+	}
+	repeatCommit(false)
+	if f.pass(3); !f.wasToldToStage() || f.report().AfterEpilogs {
+		t.Errorf("its orders are %v, and its report is %v", f.lastOrders(), f.report())
+	}
+}
+
 func TestPartnersAreStoppedWhileSlurmClearsUpAfterAPilotThatWasKilled(t *testing.T) {
 	for code, stopped := range map[int32]bool{137: true, 0: false} {
 		f := started(t)

@@ -152,7 +152,7 @@ func (h *hold) describe() *wire.Report {
 	r := &wire.Report{
 		Start: int64(h.start()),
 		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal, Emptied: row.Emptied,
-		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
+		Revision: row.Kept, Tentative: row.Tentative.GetRevision(), AfterEpilogs: row.AfterEpilogs,
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
 		Lasting: row.Tentative != nil && row.Committed != nil && (row.Phase == launched || h.hasPassed(row.Tentative.Reservation)),
 	}

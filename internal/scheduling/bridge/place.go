@@ -137,6 +137,10 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 	if h == nil {
 		return false
 	}
+	if h.row.AfterEpilogs != m.AfterEpilogs {
+		h.row.AfterEpilogs = m.AfterEpilogs
+		h.save()
+	}
 	if row := h.row; row.Tentative.GetRevision() == m.Revision {
 		row.Committed, row.Tentative, h.owesHeld = row.Tentative, nil, false
 		h.save()

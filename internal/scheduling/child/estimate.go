@@ -3,6 +3,7 @@ package child
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -158,7 +159,7 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	case s.start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.start == planner.NoRoom:
-		return 0, nodesDownReason(e, o.plan.drained)
+		return 0, o.plan.absent.reasonFor(e, o.plan.capacity)
 	case s.start == e.NotBefore:
 		return start, beginReason
 	case e.IsPart() && start == o.now:
@@ -183,8 +184,25 @@ const (
 	nodesDown   = "too many nodes are down"
 )
 
-func nodesDownReason(e *planner.Entry, drained bool) string {
-	if drained {
+// absences has what is known of the nodes that a plan leaves out.
+type absences struct {
+	drained bool
+	// overdue is the preparer's.
+	overdue []int32
+}
+
+func (c *Child) absences() absences { return absences{c.fleet.AnyDrained(), c.preparer.overdue} }
+
+// reasonFor says why an entry does not fit in a plan's capacity, which is by class.
+func (a absences) reasonFor(e *planner.Entry, capacity []int32) string {
+	sound := slices.Clone(capacity)
+	for class, nodes := range a.overdue {
+		sound[class] += nodes
+	}
+	if e.Possible(sound) {
+		return "an earlier job's prologs or epilogs have yet to end: " + nodesBusy
+	}
+	if a.drained {
 		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.Nodes)
 	}
 	return fmt.Sprintf("%s to find %d", nodesDown, e.Nodes)
@@ -218,8 +236,8 @@ func (c *Child) roughEstimate(e *planner.Entry) (core.Time, string) {
 	if !e.Queued() {
 		return 0, "queued"
 	}
-	if !e.Possible(c.lots.ByClass(c.planner.Capacity())) {
-		return 0, nodesDownReason(e, c.fleet.AnyDrained())
+	if capacity := c.lots.ByClass(c.planner.Capacity()); !e.Possible(capacity) {
+		return 0, c.absences().reasonFor(e, capacity)
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()
 	start := afterWork(now, ahead/c.cluster.MeanPortion()+c.occupancy.workLeft(now), float64(planner.Total(c.planner.Capacity())))

@@ -67,7 +67,7 @@ func (p *preparation) isVictim() bool { return p.preemptible && p.census.Staging
 
 // staged returns for how long a stage-in has run.
 func (p *preparation) staged(now core.Time) time.Duration {
-	return max(time.Second, core.DurationOf(p.piece.PrepareLimit)-p.stageLeft+now.Sub(p.chargedUntil))
+	return max(time.Second, p.stageSpent+now.Sub(p.chargedUntil))
 }
 
 // preemptStageIn queues a job again if it is such a victim, and returns how many nodes it had.

@@ -32,7 +32,7 @@ const (
 type fullPlan struct {
 	*conditions
 	version uint64
-	drained bool
+	absent  absences
 	// lacksParts is set while a new leader holds jobs back for workflows that it has yet to be told of.
 	lacksParts bool
 	calendar   *calendar
@@ -99,7 +99,7 @@ func (c *Child) usablePlan() *fullPlan {
 // newPlan copies the plan's inputs. The function that it returns may run on any goroutine,
 // and gives the plan its slots: those of the whole queue, or only that of the entry stop.
 func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
-	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar, slotEnds: c.planner.SlotEnds()}
+	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), absent: c.absences(), calendar: c.calendar, slotEnds: c.planner.SlotEnds()}
 	p.now, p.lacksParts = now, c.planner.LacksParts() || c.link.awaiting.Pending()
 	var rehearsal *forecast.Rehearsal
 	if front := c.front(); len(front) > 0 {

@@ -90,8 +90,10 @@ func (b *book) prepare(h *hold, takes [][]int32, m planner.Margins) {
 func (b *book) followBerths(h *hold, takes [][]int32) {
 	part := h.Row.Part
 	if takes != nil {
-		h.Row.StageInsCharged = nil
+		h.Row.StageInsCharged, h.Row.StageInsSpent = nil, nil
 	}
+	forEachTask := func(had []int64) []int64 { return append(had, make([]int64, max(0, len(h.Row.Tasks)-len(had)))...) }
+	h.Row.StageInsCharged, h.Row.StageInsSpent = forEachTask(h.Row.StageInsCharged), forEachTask(h.Row.StageInsSpent)
 	for i, task := range h.Row.Tasks {
 		p := &preparation{id: h.Row.Berth + uint64(i)<<32, run: h.runID(task), piece: part.Pieces[i], owner: b.planner.Tree.Member(part.Account, part.User)}
 		p.start, p.until, p.reviewed = core.Time(h.Row.Committed.Start), b.untilOf(h, i), func() { b.reviewHold(h) }
@@ -104,16 +106,13 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 				p.spares = min(p.spares, p.want/nodesPerKeptSpare)
 			}
 		}
-		if i < len(h.Row.StageInsCharged) {
-			p.chargedBefore = core.Time(h.Row.StageInsCharged[i])
-		}
+		p.chargedBefore, p.stageSpent = core.Time(h.Row.StageInsCharged[i]), time.Duration(h.Row.StageInsSpent[i])
 		p.charged = func(more float64) {
 			if more > 0 {
 				stageIn := h.stageInOf(task.Piece)
 				stageIn.NodeSeconds = new(stageIn.GetNodeSeconds() + more)
 			}
-			h.Row.StageInsCharged = append(h.Row.StageInsCharged, make([]int64, max(0, i+1-len(h.Row.StageInsCharged)))...)
-			h.Row.StageInsCharged[i] = int64(b.env.Now())
+			h.Row.StageInsCharged[i], h.Row.StageInsSpent[i] = int64(b.env.Now()), int64(p.stageSpent)
 			b.save(h)
 		}
 		var take []int32

@@ -2,6 +2,7 @@ package child
 
 import (
 	"slices"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -39,12 +40,13 @@ func (c *Child) followPreparation(j *job, take []int32) {
 	p := &preparation{
 		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Asked(), owner: j.Owner,
 		start: until - core.Time(c.lengthOfRun(j)), until: until, borrows: j.Borrows,
-		chargedBefore: core.Time(j.row.Preparation.Charged), preemptible: lobby.Preemptible(j.spec, j.row.Ticket) && j.spec.Pieces[0].PrepareLimit > 0,
+		chargedBefore: core.Time(j.row.Preparation.Charged), stageSpent: time.Duration(j.row.Preparation.Spent),
+		preemptible: lobby.Preemptible(j.spec, j.row.Ticket) && j.spec.Pieces[0].PrepareLimit > 0,
 	}
 	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
 	p.charged = func(more float64) {
 		if j.row.NodeSeconds += more; j.row.Preparation != nil {
-			j.row.Preparation.Charged = int64(c.env.Now())
+			j.row.Preparation.Charged, j.row.Preparation.Spent = int64(c.env.Now()), int64(p.stageSpent)
 			c.saveJob(j)
 		}
 	}

@@ -26,6 +26,8 @@ type preparer struct {
 	// stirred lists those that are due for a review, and short those that lack nodes.
 	stirred, short []*preparation
 	tidying        []planner.Span
+	// overdue counts by class the nodes that are tidying, and that the plan has no time for. It is replaced, and never changed.
+	overdue []int32
 	// waiting has, by job, those of them that an urgent job may have. Their spans are apart.
 	waiting      map[uint64]*waitingVictim
 	waitingSpans []planner.Span
@@ -52,13 +54,13 @@ type preparation struct {
 	start, until core.Time
 	owner        *planner.Member
 	cost         int64
-	// Its stage-in has been charged until chargedUntil, and stageLeft of its limit has not.
-	chargedUntil core.Time
-	stageLeft    time.Duration
+	// Its stage-in has been charged until chargedUntil, and for stageSpent of stageLimit by all leaders together.
+	chargedUntil           core.Time
+	stageSpent, stageLimit time.Duration
 	// chargedBefore is until when an earlier leader charged it, or zero. Charging is set once this one has seen it run.
 	chargedBefore core.Time
 	charging      bool
-	// inherited is set if an earlier leader began it. What that one charged is not known, so only the command's own time is.
+	// inherited is set if an earlier leader began it. Only the command's own time is then charged, and not its wait for the start.
 	inherited bool
 	// preemptible is set for an ordinary job that is, until it has been chosen as a victim.
 	preemptible bool
@@ -86,7 +88,7 @@ const restPerNode = time.Microsecond
 func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 	p.home, p.berth = make([]bool, len(r.cluster.Classes)), r.fleet.OpenBerth(p.id, p.run, task, func() { r.stir(p) })
 	if r.open[p.id] = p; p.want > 0 {
-		p.stageLeft, p.inherited = time.Duration(task.PrepareLimit), take == nil
+		p.stageLimit, p.inherited = time.Duration(task.PrepareLimit), take == nil
 		p.cost = fairshare.Cost(float64(p.want)*r.cluster.Portion(p.piece), time.Duration(task.Limit))
 		p.owner.AddRunning(p.cost)
 	}
@@ -228,8 +230,8 @@ func (r *preparer) charge(p *preparation) {
 }
 
 func (r *preparer) chargeFor(p *preparation, took time.Duration) {
-	if took = min(took, p.stageLeft); took > 0 && p.census.Staging > 0 {
-		p.stageLeft -= took
+	if took = min(took, p.stageLimit-p.stageSpent); took > 0 && p.census.Staging > 0 {
+		p.stageSpent += took
 		if p.chargedBefore != 0 {
 			p.chargedBefore = p.chargedBefore.Add(took)
 		}
@@ -284,7 +286,7 @@ func (r *preparer) count(p *preparation) {
 	if now < p.start {
 		next = min(next, p.start)
 	}
-	if p.census.Staging > 0 && p.stageLeft > 0 {
+	if p.census.Staging > 0 && p.stageSpent < p.stageLimit {
 		next = min(next, now.Add(chargeEvery))
 	}
 	r.timers.Set(&p.timer, next, func() { r.stir(p) })
@@ -401,6 +403,7 @@ func (r *preparer) countTidying() {
 	tidying := r.fleet.Tidying()
 	planned, preemptible := r.plannedEnds(tidying)
 	victims := map[uint64]*waitingVictim{}
+	r.overdue = make([]int32, len(r.cluster.Classes))
 	for _, n := range tidying {
 		if h, end := preemptible[n.Awaits], planned[n.Awaits]; h != nil && !n.InProlog && end > now {
 			if victims[n.Awaits] == nil {
@@ -421,6 +424,8 @@ func (r *preparer) countTidying() {
 			}
 			byEnd[end][n.Lot]++
 			next = min(next, end)
+		} else {
+			r.overdue[n.Class]++
 		}
 	}
 	var spans []planner.Span

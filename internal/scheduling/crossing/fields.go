@@ -23,7 +23,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
 	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back clear_by:time`,
-	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict after_epilogs:stays`,
+	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict after_epilogs`,
 	"tutti.wire.Fallback":     `start:time until:time`,
 	"tutti.wire.Hope":         `start:time until:time`,
 	"tutti.wire.Retime":       `job:job attempt revision start:time`,
@@ -63,7 +63,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant barred_until:time`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers after_epilogs:stays progress emptied payer:stays`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers after_epilogs progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job

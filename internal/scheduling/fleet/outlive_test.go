@@ -110,6 +110,25 @@ func TestAnExitThatNoOrderToRestartHadReachedIsNoTimeout(t *testing.T) {
 	}
 }
 
+func TestAnExitIsNoTimeoutThoughItIsHeardBeforeTheLimitIfTheRestartNeverBegins(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	plot{limit: 15 * time.Second, exit: 9 * time.Second}.begin(w, withActors(w))
+	w.pass(7 * time.Second)
+	w.cut(w.hosts[0])
+	w.cut(w.hosts[1])
+	w.do(func(f *Fleet) { f.restartByOwner(f.Run(job1)) })
+	w.pass(5 * time.Second)
+	w.connect(w.hosts[0])
+	w.pass(time.Second)
+	w.failOver()
+	w.connect(w.hosts[0])
+	w.pass(5 * time.Second)
+	w.connect(w.hosts[1])
+	if w.pass(time.Second); w.status(job1).Outcome != nodeFailure {
+		t.Errorf("it is %v", w.status(job1))
+	}
+}
+
 // restartUnderAnOrder restarts a piece, and then a node's agent while its new order is on its way.
 func restartUnderAnOrder(t *testing.T, node int32, away time.Duration) error {
 	w := newWorld(t, newCluster(2, 1, 1))

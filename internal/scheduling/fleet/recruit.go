@@ -177,12 +177,16 @@ func (f *Fleet) mend(r *Run) core.Time {
 	return next
 }
 
-// stopWaiting ends a run whose recruits have not come. If it has lost no node, its limit is a limit like any other.
+// stopWaiting ends a run whose recruits have not come. If it has lost no node, and its script had work left, its limit is a limit like any other.
 func (f *Fleet) stopWaiting(r *Run) {
-	if now := f.env.Now(); now >= r.workEnds() && !r.makesGoodALoss() {
-		r.row.Own, r.row.OwnRan = &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: int64(r.workEnds())}, true
-	} else {
+	switch now := f.env.Now(); {
+	case now < r.workEnds() || r.makesGoodALoss():
 		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(now), Detail: "it waited in vain for " + f.awaits(r), CostsTry: true})
+	case r.row.ExitedUnasked != 0:
+		const detail = "its script had exited, and could not be started again before its limit"
+		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.ExitedUnasked, Detail: detail})
+	default:
+		r.row.Own, r.row.OwnRan = &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: int64(r.workEnds())}, true
 	}
 	f.judge(r)
 }
@@ -408,7 +412,7 @@ func (f *Fleet) redateChanges(r *Run, move func(...*int64)) {
 	for _, v := range r.row.Vacancies {
 		v.Due = min(v.Due, latest)
 	}
-	move(&r.row.ScriptBegan, &r.row.RestartAsked)
+	move(&r.row.ScriptBegan, &r.row.RestartAsked, &r.row.ExitedUnasked)
 	for _, s := range r.shares {
 		if s.row.Recruit != nil {
 			move(&s.row.Recruit.Start)

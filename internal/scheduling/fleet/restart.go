@@ -19,7 +19,7 @@ func (f *Fleet) restartByOwner(r *Run) {
 func (f *Fleet) restart(r *Run, due int64) {
 	if r.row.RestartBy == 0 {
 		r.row.RestartBy, r.row.LeadNode, r.row.ScriptWaited = due, r.lead.row.Nodes[0], r.awaitsCue()
-		r.row.Farewell = nil
+		r.row.Farewell, r.row.ExitedUnasked = nil, 0
 	}
 	for _, s := range r.shares {
 		if !s.hasLeft() && !s.row.Kept && s.mayStart() {
@@ -46,22 +46,21 @@ func (s *share) awaitsRestart() bool {
 }
 
 // hearOwnExit takes word that such a script has exited before any order to stop reached it. As ever, the first event
-// decides: an exit that came before the request stands. A later one gives way to a restart, or to another attempt if the word is too late for that.
+// decides: an exit that came before the request stands. A later one gives way to the restart, or to another attempt if that does not begin by the limit.
 func (f *Fleet) hearOwnExit(s *share, state *wire.ShareState) {
 	r := s.run
 	exited := state.Outcome == wire.Outcome_OUTCOME_COMPLETED || state.Outcome == wire.Outcome_OUTCOME_FAILED
 	if !s.awaitsRestart() || !exited || !state.Ran || state.Killed || r.row.Own != nil {
 		return
 	}
-	switch at := f.stopTime(s, state); {
-	case at.Add(jobspec.Simultaneous) < core.Time(r.row.RestartAsked):
-		s.row.Leave, r.row.Nodes, r.row.Lags = staying, r.row.Nodes+int32(len(s.row.Nodes)), r.row.Lags+s.lagSeconds()
-		f.saveShare(s)
-		f.tellOf(r, f.env.Now(), "did not start its script again, which had already exited")
-	case f.env.Now() >= r.workEnds():
-		detail := "the agent of " + f.hostList(s.row.Nodes) + " was away until it was too late to start the script again"
-		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(at), Detail: detail})
+	if at := f.stopTime(s, state); at.Add(jobspec.Simultaneous) >= core.Time(r.row.RestartAsked) {
+		r.row.ExitedUnasked = int64(at)
+		f.save(r)
+		return
 	}
+	s.row.Leave, r.row.Nodes, r.row.Lags = staying, r.row.Nodes+int32(len(s.row.Nodes)), r.row.Lags+s.lagSeconds()
+	f.saveShare(s)
+	f.tellOf(r, f.env.Now(), "did not start its script again, which had already exited")
 }
 
 // missedRestart reports whether a share that its agent lacks was to start again on one of the run's own nodes, and that
