@@ -121,8 +121,12 @@ func agrees(events []string, job *tuttiv1.Job) bool {
 	var want []string
 	for _, entry := range job.History[:len(job.History)-1] {
 		switch word, _, _ := strings.Cut(strings.NewReplacer(":", " ", ",", " ").Replace(entry.Text), " "); word {
-		case "submitted", "promised", "moved", "started", "requeued", "held":
+		case "submitted", "promised", "moved", "requeued", "held":
 			want = append(want, word)
+		case "started":
+			if !strings.HasPrefix(entry.Text, "started its script again") { // That is within one attempt.
+				want = append(want, word)
+			}
 		}
 	}
 	last := len(events) - 1
