@@ -109,6 +109,8 @@ type FleetRun struct {
 	// to fence after each renewal's reading. Both are zero if it is never frozen.
 	FirstFence int64 `protobuf:"varint,40,opt,name=first_fence,json=firstFence,proto3" json:"first_fence,omitempty"`
 	Fence      int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
+	// ShortFence is the span of its shares' short fences, or zero if they have none.
+	ShortFence int64 `protobuf:"varint,47,opt,name=short_fence,json=shortFence,proto3" json:"short_fence,omitempty"`
 	// Frozen is the longest that any share is known to have been frozen, and overtime
 	// how far past its limit the run may go on for that.
 	Frozen   int64 `protobuf:"varint,42,opt,name=frozen,proto3" json:"frozen,omitempty"`
@@ -340,6 +342,13 @@ func (x *FleetRun) GetFirstFence() int64 {
 func (x *FleetRun) GetFence() int64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *FleetRun) GetShortFence() int64 {
+	if x != nil {
+		return x.ShortFence
 	}
 	return 0
 }
@@ -856,6 +865,10 @@ type FleetShare struct {
 	// it may still be running, and says until when.
 	GivenUp int64 `protobuf:"varint,40,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Fence   int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Arbiters and turn are those of its short fence. Turn_taken says that its machine is known to keep to that turn.
+	Arbiters  []int32 `protobuf:"varint,42,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
+	Turn      uint32  `protobuf:"varint,43,opt,name=turn,proto3" json:"turn,omitempty"`
+	TurnTaken bool    `protobuf:"varint,44,opt,name=turn_taken,json=turnTaken,proto3" json:"turn_taken,omitempty"`
 	// Bundle marks nodes of many agents, which have yet to be split into shares. No agent has been told of them.
 	Bundle bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Started says that it did. That is saved only once its agent may not be able to say so again.
@@ -1009,6 +1022,27 @@ func (x *FleetShare) GetFence() int64 {
 	return 0
 }
 
+func (x *FleetShare) GetArbiters() []int32 {
+	if x != nil {
+		return x.Arbiters
+	}
+	return nil
+}
+
+func (x *FleetShare) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *FleetShare) GetTurnTaken() bool {
+	if x != nil {
+		return x.TurnTaken
+	}
+	return false
+}
+
 func (x *FleetShare) GetBundle() bool {
 	if x != nil {
 		return x.Bundle
@@ -1125,6 +1159,8 @@ type FleetSilence struct {
 	Found int64 `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
 	// No fence was renewed from a reading that came after renewed.
 	Renewed int64 `protobuf:"varint,40,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	// No heartbeat renewed a short fence after last_beat.
+	LastBeat int64 `protobuf:"varint,43,opt,name=last_beat,json=lastBeat,proto3" json:"last_beat,omitempty"`
 	// Only the row of no agent has these. Watched is when a leader was last able to hear
 	// agents, and deaf when one last had not been for a while.
 	Watched int64 `protobuf:"varint,41,opt,name=watched,proto3" json:"watched,omitempty"`
@@ -1190,6 +1226,13 @@ func (x *FleetSilence) GetFound() int64 {
 func (x *FleetSilence) GetRenewed() int64 {
 	if x != nil {
 		return x.Renewed
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetLastBeat() int64 {
+	if x != nil {
+		return x.LastBeat
 	}
 	return 0
 }
@@ -1782,7 +1825,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa2\x0f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xc3\x0f\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1804,7 +1847,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x1f\n" +
 	"\vfirst_fence\x18( \x01(\x03R\n" +
 	"firstFence\x12\x14\n" +
-	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
+	"\x05fence\x18) \x01(\x03R\x05fence\x12\x1f\n" +
+	"\vshort_fence\x18/ \x01(\x03R\n" +
+	"shortFence\x12\x16\n" +
 	"\x06frozen\x18* \x01(\x03R\x06frozen\x12\x1a\n" +
 	"\bovertime\x18+ \x01(\x03R\bovertime\x12\x16\n" +
 	"\x06broken\x18, \x01(\x03R\x06broken\x12\x1a\n" +
@@ -1863,7 +1908,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xd6\x06\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa5\a\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1878,7 +1923,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bvanished\x18\xf8\x05 \x01(\bR\bvanished\x12\x14\n" +
 	"\x05grace\x18] \x01(\x03R\x05grace\x12\x19\n" +
 	"\bgiven_up\x18( \x01(\x03R\agivenUp\x12\x14\n" +
-	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
+	"\x05fence\x18) \x01(\x03R\x05fence\x12\x1a\n" +
+	"\barbiters\x18* \x03(\x05R\barbiters\x12\x12\n" +
+	"\x04turn\x18+ \x01(\rR\x04turn\x12\x1d\n" +
+	"\n" +
+	"turn_taken\x18, \x01(\bR\tturnTaken\x12\x16\n" +
 	"\x06bundle\x182 \x01(\bR\x06bundle\x12\x18\n" +
 	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
 	"\astopped\x18[ \x01(\bR\astopped\x12\x1b\n" +
@@ -1895,12 +1944,13 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"stagedOver\x12\x17\n" +
 	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\x12\x1f\n" +
 	"\bin_touch\x18\xea\b \x01(\x03H\x00R\ainTouch\x88\x01\x01B\v\n" +
-	"\t_in_touch\"\x90\x02\n" +
+	"\t_in_touch\"\xad\x02\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\x03R\x05found\x12\x18\n" +
-	"\arenewed\x18( \x01(\x03R\arenewed\x12\x18\n" +
+	"\arenewed\x18( \x01(\x03R\arenewed\x12\x1b\n" +
+	"\tlast_beat\x18+ \x01(\x03R\blastBeat\x12\x18\n" +
 	"\awatched\x18) \x01(\x03R\awatched\x12\x12\n" +
 	"\x04deaf\x18* \x01(\x03R\x04deaf\x12\x16\n" +
 	"\x06steady\x18n \x01(\x03R\x06steady\x121\n" +

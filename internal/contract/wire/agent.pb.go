@@ -212,6 +212,7 @@ type ToAgent struct {
 	//	*ToAgent_ReadClock
 	//	*ToAgent_Roster
 	//	*ToAgent_Renew
+	//	*ToAgent_Poll
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	//	*ToAgent_Knock
@@ -343,6 +344,15 @@ func (x *ToAgent) GetRenew() *RenewFences {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_Renew); ok {
 			return x.Renew
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetPoll() *Poll {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Poll); ok {
+			return x.Poll
 		}
 	}
 	return nil
@@ -519,6 +529,10 @@ type ToAgent_Renew struct {
 	Renew *RenewFences `protobuf:"bytes,40,opt,name=renew,proto3,oneof"`
 }
 
+type ToAgent_Poll struct {
+	Poll *Poll `protobuf:"bytes,41,opt,name=poll,proto3,oneof"`
+}
+
 type ToAgent_Check struct {
 	Check *CheckMachine `protobuf:"bytes,70,opt,name=check,proto3,oneof"`
 }
@@ -594,6 +608,8 @@ func (*ToAgent_ReadClock) isToAgent_Body() {}
 func (*ToAgent_Roster) isToAgent_Body() {}
 
 func (*ToAgent_Renew) isToAgent_Body() {}
+
+func (*ToAgent_Poll) isToAgent_Body() {}
 
 func (*ToAgent_Check) isToAgent_Body() {}
 
@@ -1511,6 +1527,8 @@ type StartShare struct {
 	Setting *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
 	// Fence is when the share is frozen, unless that is put off. Zero means never.
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
+	// ShortFence is set if the share has arbiters.
+	ShortFence *ShortFence `protobuf:"bytes,41,opt,name=short_fence,json=shortFence,proto3" json:"short_fence,omitempty"`
 	// Replaces names the lost node whose place it takes, if it does.
 	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// ScriptKey is set if the task lacks its script, which has been sent in parts.
@@ -1624,6 +1642,13 @@ func (x *StartShare) GetFence() int64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *StartShare) GetShortFence() *ShortFence {
+	if x != nil {
+		return x.ShortFence
+	}
+	return nil
 }
 
 func (x *StartShare) GetReplaces() string {
@@ -2409,7 +2434,12 @@ type Renewal struct {
 	// Fence is a fixed time after a reading that the agent sent, so no delay can lengthen it.
 	Fence int64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Overtime is how much of the time spent frozen may be made up past the limit. A share that stands by waits for all of it.
-	Overtime      int64 `protobuf:"varint,3,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	Overtime int64 `protobuf:"varint,3,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// Turn is that of its short fence.
+	Turn uint32 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Renewed and vouched put off that fence. They pass only from an agent to its watchdog.
+	Renewed       int64 `protobuf:"varint,5,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	Vouched       int64 `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,6 +2491,27 @@ func (x *Renewal) GetFence() int64 {
 func (x *Renewal) GetOvertime() int64 {
 	if x != nil {
 		return x.Overtime
+	}
+	return 0
+}
+
+func (x *Renewal) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Renewal) GetRenewed() int64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return 0
+}
+
+func (x *Renewal) GetVouched() int64 {
+	if x != nil {
+		return x.Vouched
 	}
 	return 0
 }
@@ -2631,11 +2682,14 @@ type FromAgent struct {
 	Down     []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
 	Up       []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
 	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	Checked  *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
-	Opened   *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
-	Receipt  *Receipt      `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Copied   *CopyReport   `protobuf:"bytes,5800,opt,name=copied,proto3" json:"copied,omitempty"`
-	Troubles []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Polled   *Poll         `protobuf:"bytes,40,opt,name=polled,proto3" json:"polled,omitempty"`
+	// Reach is set when it changes, and in the inventory of an agent that can talk to others.
+	Reach    *Reach      `protobuf:"bytes,41,opt,name=reach,proto3" json:"reach,omitempty"`
+	Checked  *Checked    `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
+	Opened   *Knock      `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Receipt  *Receipt    `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Copied   *CopyReport `protobuf:"bytes,5800,opt,name=copied,proto3" json:"copied,omitempty"`
+	Troubles []*Trouble  `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Steps come before the shares. An inventory has those of all nodes that are not idle.
 	Steps      []*NodeSteps `protobuf:"bytes,180,rep,name=steps,proto3" json:"steps,omitempty"`
 	ChoreTimes []*ChoreTime `protobuf:"bytes,181,rep,name=chore_times,json=choreTimes,proto3" json:"chore_times,omitempty"`
@@ -2717,6 +2771,20 @@ func (x *FromAgent) GetUp() []int32 {
 func (x *FromAgent) GetShares() []*ShareState {
 	if x != nil {
 		return x.Shares
+	}
+	return nil
+}
+
+func (x *FromAgent) GetPolled() *Poll {
+	if x != nil {
+		return x.Polled
+	}
+	return nil
+}
+
+func (x *FromAgent) GetReach() *Reach {
+	if x != nil {
+		return x.Reach
 	}
 	return nil
 }
@@ -3438,6 +3506,8 @@ type ShareState struct {
 	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
 	FrozenAt  int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
 	FrozenFor int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	// Turn is the latest that its short fence has taken from a renewal.
+	Turn uint32 `protobuf:"varint,42,opt,name=turn,proto3" json:"turn,omitempty"`
 	// Stopped is when its outcome was settled: its script exited, or was told to stop. It comes with
 	// the outcome, even while what is left has its grace. If it is zero in an end, that time is ended.
 	Stopped int64 `protobuf:"varint,90,opt,name=stopped,proto3" json:"stopped,omitempty"`
@@ -3669,6 +3739,13 @@ func (x *ShareState) GetFrozenAt() int64 {
 func (x *ShareState) GetFrozenFor() int64 {
 	if x != nil {
 		return x.FrozenFor
+	}
+	return 0
+}
+
+func (x *ShareState) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
 	}
 	return 0
 }
@@ -4013,7 +4090,8 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\xd9\t\n" +
+	"tutti.wire\x1a\x18tutti/wire/arbiter.proto\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\x81\n" +
+	"\n" +
 	"\aToAgent\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
@@ -4024,7 +4102,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClock\x12,\n" +
 	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06roster\x12/\n" +
-	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
+	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x12&\n" +
+	"\x04poll\x18) \x01(\v2\x10.tutti.wire.PollH\x00R\x04poll\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
 	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x128\n" +
@@ -4119,7 +4198,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xc5\x03\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xfe\x03\n" +
 	"\n" +
 	"StartShare\x12-\n" +
 	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x126\n" +
@@ -4133,7 +4212,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\x127\n" +
+	"\vshort_fence\x18) \x01(\v2\x16.tutti.wire.ShortFenceR\n" +
+	"shortFence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\x1e\n" +
 	"\n" +
 	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKeyJ\x06\b\x92\x04\x10\x93\x04J\x06\b\x93\x04\x10\x94\x04\"\x90\x02\n" +
@@ -4198,11 +4279,14 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\">\n" +
 	"\vRenewFences\x12/\n" +
-	"\brenewals\x18\x01 \x03(\v2\x13.tutti.wire.RenewalR\brenewals\"Q\n" +
+	"\brenewals\x18\x01 \x03(\v2\x13.tutti.wire.RenewalR\brenewals\"\x99\x01\n" +
 	"\aRenewal\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x03R\x05fence\x12\x1a\n" +
-	"\bovertime\x18\x03 \x01(\x03R\bovertime\"\x86\x01\n" +
+	"\bovertime\x18\x03 \x01(\x03R\bovertime\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\rR\x04turn\x12\x18\n" +
+	"\arenewed\x18\x05 \x01(\x03R\arenewed\x12\x18\n" +
+	"\avouched\x18\x06 \x01(\x03R\avouched\"\x86\x01\n" +
 	"\tKillShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x17\n" +
@@ -4210,7 +4294,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bdeferred\x18\xec@ \x01(\bR\bdeferred\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xc3\x05\n" +
+	"\tReadClock\"\x96\x06\n" +
 	"\tFromAgent\x127\n" +
 	"\vlast_orders\x18\xaa\v \x03(\v2\x15.tutti.wire.LastOrderR\n" +
 	"lastOrders\x12\x14\n" +
@@ -4218,7 +4302,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
 	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
-	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
+	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12(\n" +
+	"\x06polled\x18( \x01(\v2\x10.tutti.wire.PollR\x06polled\x12'\n" +
+	"\x05reach\x18) \x01(\v2\x11.tutti.wire.ReachR\x05reach\x12-\n" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
 	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x12-\n" +
 	"\areceipt\x18` \x01(\v2\x13.tutti.wire.ReceiptR\areceipt\x12/\n" +
@@ -4277,7 +4363,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\x9c\v\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xb0\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4303,7 +4389,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\rout_of_memory\x18I \x01(\bR\voutOfMemory\x12\x1b\n" +
 	"\tfrozen_at\x18( \x01(\x03R\bfrozenAt\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x18\n" +
+	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x12\n" +
+	"\x04turn\x18* \x01(\rR\x04turn\x12\x18\n" +
 	"\astopped\x18Z \x01(\x03R\astopped\x12\x16\n" +
 	"\x06killed\x18[ \x01(\bR\x06killed\x12$\n" +
 	"\rterminated_at\x18\xec@ \x01(\x03R\fterminatedAt\x12\x1a\n" +
@@ -4411,18 +4498,21 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Shed)(nil),          // 40: tutti.wire.Shed
 	(*Progress)(nil),      // 41: tutti.wire.Progress
 	(*Checked_Turn)(nil),  // 42: tutti.wire.Checked.Turn
-	(*Visit)(nil),         // 43: tutti.wire.Visit
-	(*CopyOrder)(nil),     // 44: tutti.wire.CopyOrder
-	(*Task)(nil),          // 45: tutti.wire.Task
-	(*StartedKey)(nil),    // 46: tutti.wire.StartedKey
-	(*Meeting)(nil),       // 47: tutti.wire.Meeting
-	(*NodeList)(nil),      // 48: tutti.wire.NodeList
-	(*Place)(nil),         // 49: tutti.wire.Place
-	(Outcome)(0),          // 50: tutti.wire.Outcome
-	(*CopyReport)(nil),    // 51: tutti.wire.CopyReport
-	(*Signals)(nil),       // 52: tutti.wire.Signals
-	(*End)(nil),           // 53: tutti.wire.End
-	(Wish)(0),             // 54: tutti.wire.Wish
+	(*Poll)(nil),          // 43: tutti.wire.Poll
+	(*Visit)(nil),         // 44: tutti.wire.Visit
+	(*CopyOrder)(nil),     // 45: tutti.wire.CopyOrder
+	(*Task)(nil),          // 46: tutti.wire.Task
+	(*ShortFence)(nil),    // 47: tutti.wire.ShortFence
+	(*StartedKey)(nil),    // 48: tutti.wire.StartedKey
+	(*Meeting)(nil),       // 49: tutti.wire.Meeting
+	(*NodeList)(nil),      // 50: tutti.wire.NodeList
+	(*Place)(nil),         // 51: tutti.wire.Place
+	(Outcome)(0),          // 52: tutti.wire.Outcome
+	(*Reach)(nil),         // 53: tutti.wire.Reach
+	(*CopyReport)(nil),    // 54: tutti.wire.CopyReport
+	(*Signals)(nil),       // 55: tutti.wire.Signals
+	(*End)(nil),           // 56: tutti.wire.End
+	(Wish)(0),             // 57: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -4433,73 +4523,77 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	28, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
 	21, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
 	24, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	32, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	36, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	35, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	34, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
-	4,  // 12: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
-	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
-	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	31, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	43, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	37, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	23, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
-	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
-	8,  // 20: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
-	41, // 21: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
-	44, // 22: tutti.wire.ToAgent.copy:type_name -> tutti.wire.CopyOrder
-	15, // 23: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 24: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	39, // 25: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 26: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	15, // 27: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	39, // 28: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 29: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 30: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	16, // 31: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
-	15, // 32: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	45, // 33: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	14, // 34: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	18, // 35: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	46, // 36: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
-	47, // 37: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	19, // 38: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	20, // 39: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	48, // 40: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	49, // 41: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	25, // 42: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	50, // 43: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	17, // 44: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
-	38, // 45: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	39, // 46: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	33, // 47: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	35, // 48: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	34, // 49: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	51, // 50: tutti.wire.FromAgent.copied:type_name -> tutti.wire.CopyReport
-	30, // 51: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	9,  // 52: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	12, // 53: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	10, // 54: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 55: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	15, // 56: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	42, // 57: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	45, // 58: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	39, // 59: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	20, // 60: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	52, // 61: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	41, // 62: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 63: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	50, // 64: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	20, // 65: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	53, // 66: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	40, // 67: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	54, // 68: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	16, // 69: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	43, // 8: tutti.wire.ToAgent.poll:type_name -> tutti.wire.Poll
+	32, // 9: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	36, // 10: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	35, // 11: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	34, // 12: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
+	4,  // 13: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
+	7,  // 14: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	6,  // 15: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
+	31, // 16: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	44, // 17: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	37, // 18: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	23, // 19: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	5,  // 20: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
+	8,  // 21: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
+	41, // 22: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
+	45, // 23: tutti.wire.ToAgent.copy:type_name -> tutti.wire.CopyOrder
+	15, // 24: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 25: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	39, // 26: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 27: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	15, // 28: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	39, // 29: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 30: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 31: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	16, // 32: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
+	15, // 33: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	46, // 34: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	14, // 35: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	18, // 36: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	47, // 37: tutti.wire.StartShare.short_fence:type_name -> tutti.wire.ShortFence
+	48, // 38: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
+	49, // 39: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	19, // 40: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	20, // 41: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	50, // 42: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	51, // 43: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	25, // 44: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	52, // 45: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	17, // 46: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
+	38, // 47: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	39, // 48: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	43, // 49: tutti.wire.FromAgent.polled:type_name -> tutti.wire.Poll
+	53, // 50: tutti.wire.FromAgent.reach:type_name -> tutti.wire.Reach
+	33, // 51: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	35, // 52: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	34, // 53: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	54, // 54: tutti.wire.FromAgent.copied:type_name -> tutti.wire.CopyReport
+	30, // 55: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	9,  // 56: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	12, // 57: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	10, // 58: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 59: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	15, // 60: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	42, // 61: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	46, // 62: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	39, // 63: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	20, // 64: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	55, // 65: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	41, // 66: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	2,  // 67: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	52, // 68: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	20, // 69: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	56, // 70: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	40, // 71: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	57, // 72: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	16, // 73: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4507,6 +4601,7 @@ func file_tutti_wire_agent_proto_init() {
 	if File_tutti_wire_agent_proto != nil {
 		return
 	}
+	file_tutti_wire_arbiter_proto_init()
 	file_tutti_wire_link_proto_init()
 	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
@@ -4521,6 +4616,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_ReadClock)(nil),
 		(*ToAgent_Roster)(nil),
 		(*ToAgent_Renew)(nil),
+		(*ToAgent_Poll)(nil),
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),

@@ -35,6 +35,7 @@ type Envelope struct {
 	//	*Envelope_Relayed
 	//	*Envelope_Join
 	//	*Envelope_Directory
+	//	*Envelope_Vouch
 	//	*Envelope_CallBack
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// Copied is set if the envelope has been sent by detours as well.
@@ -150,6 +151,15 @@ func (x *Envelope) GetDirectory() *Directory {
 	return nil
 }
 
+func (x *Envelope) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetCallBack() bool {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_CallBack); ok {
@@ -204,6 +214,11 @@ type Envelope_Directory struct {
 	Directory *Directory `protobuf:"bytes,9,opt,name=directory,proto3,oneof"`
 }
 
+type Envelope_Vouch struct {
+	// Vouch passes between an agent and its arbiter.
+	Vouch *Vouch `protobuf:"bytes,10,opt,name=vouch,proto3,oneof"`
+}
+
 type Envelope_CallBack struct {
 	// CallBack asks a partner that cannot be dialled to dial, for a passage.
 	CallBack bool `protobuf:"varint,600,opt,name=call_back,json=callBack,proto3,oneof"`
@@ -222,6 +237,8 @@ func (*Envelope_Relayed) isEnvelope_Body() {}
 func (*Envelope_Join) isEnvelope_Body() {}
 
 func (*Envelope_Directory) isEnvelope_Body() {}
+
+func (*Envelope_Vouch) isEnvelope_Body() {}
 
 func (*Envelope_CallBack) isEnvelope_Body() {}
 
@@ -407,7 +424,7 @@ var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xeb\x03\n" +
+	"tutti.wire\x1a\x18tutti/wire/arbiter.proto\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\x96\x04\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
@@ -416,7 +433,9 @@ const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\x06detour\x18\x05 \x01(\v2\x12.tutti.wire.DetourH\x00R\x06detour\x12/\n" +
 	"\arelayed\x18\a \x01(\v2\x13.tutti.wire.RelayedH\x00R\arelayed\x12&\n" +
 	"\x04join\x18\b \x01(\v2\x10.tutti.wire.JoinH\x00R\x04join\x125\n" +
-	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12\x1e\n" +
+	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12)\n" +
+	"\x05vouch\x18\n" +
+	" \x01(\v2\x11.tutti.wire.VouchH\x00R\x05vouch\x12\x1e\n" +
 	"\tcall_back\x18\xd8\x04 \x01(\bH\x00R\bcallBack\x12*\n" +
 	"\x06copied\x18\x06 \x01(\v2\x12.tutti.wire.CopiedR\x06copiedB\x06\n" +
 	"\x04body\"\x88\x01\n" +
@@ -457,6 +476,7 @@ var file_tutti_wire_envelope_proto_goTypes = []any{
 	(*Relayed)(nil),        // 8: tutti.wire.Relayed
 	(*Join)(nil),           // 9: tutti.wire.Join
 	(*Directory)(nil),      // 10: tutti.wire.Directory
+	(*Vouch)(nil),          // 11: tutti.wire.Vouch
 }
 var file_tutti_wire_envelope_proto_depIdxs = []int32{
 	4,  // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
@@ -467,15 +487,16 @@ var file_tutti_wire_envelope_proto_depIdxs = []int32{
 	8,  // 5: tutti.wire.Envelope.relayed:type_name -> tutti.wire.Relayed
 	9,  // 6: tutti.wire.Envelope.join:type_name -> tutti.wire.Join
 	10, // 7: tutti.wire.Envelope.directory:type_name -> tutti.wire.Directory
-	3,  // 8: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
-	2,  // 9: tutti.wire.Detour.from:type_name -> tutti.wire.Address
-	2,  // 10: tutti.wire.Detour.to:type_name -> tutti.wire.Address
-	0,  // 11: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 8: tutti.wire.Envelope.vouch:type_name -> tutti.wire.Vouch
+	3,  // 9: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
+	2,  // 10: tutti.wire.Detour.from:type_name -> tutti.wire.Address
+	2,  // 11: tutti.wire.Detour.to:type_name -> tutti.wire.Address
+	0,  // 12: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_envelope_proto_init() }
@@ -483,6 +504,7 @@ func file_tutti_wire_envelope_proto_init() {
 	if File_tutti_wire_envelope_proto != nil {
 		return
 	}
+	file_tutti_wire_arbiter_proto_init()
 	file_tutti_wire_clock_proto_init()
 	file_tutti_wire_relay_proto_init()
 	file_tutti_wire_replica_proto_init()
@@ -496,6 +518,7 @@ func file_tutti_wire_envelope_proto_init() {
 		(*Envelope_Relayed)(nil),
 		(*Envelope_Join)(nil),
 		(*Envelope_Directory)(nil),
+		(*Envelope_Vouch)(nil),
 		(*Envelope_CallBack)(nil),
 	}
 	type x struct{}

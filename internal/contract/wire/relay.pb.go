@@ -22,8 +22,8 @@ const (
 )
 
 // Relayed is one hop's worth of what passes between a cluster's replicas and the
-// agents of a block. Parcels and answers are vouched for by their two ends. All
-// else is a hint, which at worst makes somebody send more of those.
+// agents of a block. Parcels and answers are vouched for by their two ends. A beat
+// can renew a short fence. All else is a hint, which at worst makes somebody send more of those.
 type Relayed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replica is the far end, on the hop between a relay and an agent.
@@ -190,7 +190,12 @@ type Beat struct {
 	// Nonce cannot be guessed, so no answer is older than the beat.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Agents are those whom a relay is to ask. Without any, it asks only itself.
-	Agents        []uint32 `protobuf:"varint,3,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	Agents []uint32 `protobuf:"varint,3,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	// Number counts the block's beats in this term.
+	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// Renews says that the leader has lately been confirmed, and has had the agents' answers to the beat before, but for those that are lagging.
+	Renews        bool     `protobuf:"varint,5,opt,name=renews,proto3" json:"renews,omitempty"`
+	Lagging       []uint32 `protobuf:"varint,6,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +247,27 @@ func (x *Beat) GetNonce() uint64 {
 func (x *Beat) GetAgents() []uint32 {
 	if x != nil {
 		return x.Agents
+	}
+	return nil
+}
+
+func (x *Beat) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Beat) GetRenews() bool {
+	if x != nil {
+		return x.Renews
+	}
+	return false
+}
+
+func (x *Beat) GetLagging() []uint32 {
+	if x != nil {
+		return x.Lagging
 	}
 	return nil
 }
@@ -338,7 +364,7 @@ func (x *Answers) GetTags() []byte {
 // Join asks a replica for its directory.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Address is where the agent listens, if it is a relay.
+	// Address is where the agent listens, if it is a relay or an arbiter.
 	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -452,7 +478,7 @@ func (x *Directory) GetKey() []byte {
 	return nil
 }
 
-// RelayAddress is where one relay listens.
+// RelayAddress is where one relay or arbiter listens.
 type RelayAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Agent         uint32                 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
@@ -522,11 +548,14 @@ const file_tutti_wire_relay_proto_rawDesc = "" +
 	"\x06Parcel\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12-\n" +
 	"\asegment\x18\x02 \x01(\v2\x13.tutti.wire.SegmentR\asegment\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"H\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"\x92\x01\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
-	"\x06agents\x18\x03 \x03(\rR\x06agents\"\x92\x01\n" +
+	"\x06agents\x18\x03 \x03(\rR\x06agents\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06renews\x18\x05 \x01(\bR\x06renews\x12\x18\n" +
+	"\alagging\x18\x06 \x03(\rR\alagging\"\x92\x01\n" +
 	"\aAnswers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +

@@ -58,7 +58,9 @@ type Segment struct {
 	// Behind is for how long a scheduler has been holding back what it has to say, until that is saved.
 	Behind int64 `protobuf:"varint,41,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Numbered is a job number that the sender has reached. Only the parent gives it.
-	Numbered      uint64 `protobuf:"varint,42,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	Numbered uint64 `protobuf:"varint,42,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	// Confirmed says that a majority has lately confirmed the sender as its leader, so its echo renews an agent's short fences.
+	Confirmed     bool `protobuf:"varint,15,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,12 +214,19 @@ func (x *Segment) GetNumbered() uint64 {
 	return 0
 }
 
+func (x *Segment) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 var File_tutti_wire_session_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\"\x8e\x03\n" +
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xac\x03\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -236,7 +245,8 @@ const file_tutti_wire_session_proto_rawDesc = "" +
 	"\x04wall\x18\x0e \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04owed\x18( \x01(\x04R\x04owed\x12\x16\n" +
 	"\x06behind\x18) \x01(\x03R\x06behind\x12\x1a\n" +
-	"\bnumbered\x18* \x01(\x04R\bnumberedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\bnumbered\x18* \x01(\x04R\bnumbered\x12\x1c\n" +
+	"\tconfirmed\x18\x0f \x01(\bR\tconfirmedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_session_proto_rawDescOnce sync.Once
