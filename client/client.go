@@ -80,6 +80,11 @@ func (c *Client) ClusterNames() []string {
 	return names
 }
 
+// OverSSH reports whether one of those is reached through ssh. A script there has no use for this machine's folders and variables.
+func (c *Client) OverSSH(cluster string) bool {
+	return c.first(func(s *scheduler) bool { return s.name == cluster && s.overSSH }) != nil
+}
+
 // AllClusters is ClusterNames after asking the site whether it has gained any. If
 // no scheduler answers, it returns when ctx ends, with those that it knows of.
 func (c *Client) AllClusters(ctx context.Context) []string {

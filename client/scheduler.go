@@ -36,6 +36,7 @@ type scheduler struct {
 	name      string
 	group     int
 	since     uint64
+	overSSH   bool
 	directory *directory
 	at        atomic.Pointer[whereabouts]
 	transport *http.Transport
@@ -55,7 +56,7 @@ type scheduler struct {
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
 	made := &scheduler{
-		name: s.Name, group: s.Group, since: s.Since, directory: d,
+		name: s.Name, group: s.Group, since: s.Since, overSSH: s.OverSSH, directory: d,
 		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/internal/scripts/batchjob"
+	"tutti/internal/server/login"
 	"tutti/internal/server/slurmcli"
 )
 
@@ -32,5 +33,14 @@ func newReaperCommand() *cobra.Command {
 		Short:  "Remove a silent bridge's reservations from Slurm",
 		Hidden: true,
 		RunE:   func(_ *cobra.Command, args []string) error { return slurmcli.Reap(args) },
+	}
+}
+
+func newLoginNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    login.Word,
+		Short:  "Serve a bridge that has a plain account on this login node",
+		Hidden: true,
+		RunE:   func(_ *cobra.Command, args []string) error { return login.Main(args) },
 	}
 }

@@ -77,6 +77,7 @@ var verbs = []verb{
 	{"watchdog", newWatchdogCommand},
 	{"pilot", newPilotCommand},
 	{"reaper", newReaperCommand},
+	{"login-node", newLoginNodeCommand},
 	{"climate", newClimateCommand},
 }
 

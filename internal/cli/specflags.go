@@ -148,7 +148,7 @@ func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tu
 	}
 	if err == nil {
 		f.override(spec)
-		err = cmp.Or(f.overrideServices(spec), f.placeScripts(v, spec))
+		err = cmp.Or(f.overrideServices(spec), f.placeScripts(v, s, spec))
 	}
 	if _, remote := errors.AsType[*client.Error](err); remote {
 		return nil, err
@@ -269,7 +269,7 @@ func (f *specFlags) overrideServices(spec *tuttiv1.JobSpec) error {
 }
 
 // placeScripts gives each script its folder, output file and environment.
-func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
+func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSpec) error {
 	for _, piece := range spec.Pieces {
 		if f.interactive && piece.Script == nil {
 			piece.Script = &tuttiv1.Script{Text: ":"}
@@ -293,11 +293,11 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range spec.Pieces {
-		jobspec.CopyScriptAcross(piece)
+		jobspec.CopyScriptBetween(piece, s.IsFar)
 	}
 	for _, piece := range options {
 		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
-			if jobspec.Remote(piece) {
+			if s.IsFar(piece) {
 				f.placeAbroad(spec, script)
 				continue
 			}
@@ -328,7 +328,7 @@ func (f *specFlags) applyFlags(spec *tuttiv1.JobSpec, script *tuttiv1.Script) {
 	script.Env = append(script.Env, f.env...)
 }
 
-// placeAbroad gives a script for a partner's cluster only what the user has named, and nothing of this machine.
+// placeAbroad gives a script for a far cluster only what the user has named, and nothing of this machine.
 func (f *specFlags) placeAbroad(spec *tuttiv1.JobSpec, script *tuttiv1.Script) {
 	script.Dir = cmp.Or(f.folder, script.Dir)
 	f.applyFlags(spec, script)

@@ -36,6 +36,8 @@ type Scheduler struct {
 	Group int    `toml:"group" json:"group"`
 	// Addresses[i] is the host:port of replica i+1.
 	Addresses []string `toml:"addresses" json:"addresses"`
+	// OverSSH is set for a cluster whose scripts take nothing from the submitter's machine.
+	OverSSH bool `toml:"over_ssh,omitempty" json:"overSsh,omitempty"`
 	// Since is the site's Restore when the cluster was added. It tells the cluster from one that a restore has dropped.
 	Since uint64 `toml:"since,omitempty" json:"since,omitempty,string"`
 	// Restore is the job number from which the group went on when it was last restored alone, or 0.

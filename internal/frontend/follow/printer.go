@@ -82,7 +82,7 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 			continue
 		}
 		var partner string
-		if i < len(pieces) && jobspec.Remote(pieces[i]) {
+		if i < len(pieces) && jobspec.Tunnelled(pieces[i]) {
 			partner, _, _ = strings.Cut(pieces[i].Cluster, "/")
 		}
 		p.restarts[summary.Id] = restarts
@@ -107,7 +107,7 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32, ran bool) {
 	for i, piece := range pieces {
 		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
 			continue
-		} else if jobspec.Remote(piece) {
+		} else if jobspec.Tunnelled(piece) {
 			p.leftOut = fmt.Errorf("what job %d last wrote on %s can be read only at that site", job.Summary.Id, piece.Cluster)
 			continue
 		}

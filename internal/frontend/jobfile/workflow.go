@@ -166,8 +166,8 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 	if script.Ready = t.Text("ready"); t.Has("ready") && script.Ready == "" {
 		t.Fail("ready", "the ready command is empty")
 	}
-	if strings.Contains(t.Word("cluster"), "/") {
-		script.Dir = t.Word("dir") // It is on a partner's machines.
+	if dir := t.Word("dir"); strings.Contains(t.Word("cluster"), "/") || dir == "~" || strings.HasPrefix(dir, "~/") || strings.HasPrefix(dir, "$") {
+		script.Dir = dir // It is on a partner's machines, or beyond a login node. Any other cluster refuses it.
 	} else if t.Has("dir") {
 		script.Dir = resolve("dir")
 	}

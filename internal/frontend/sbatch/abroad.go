@@ -37,17 +37,17 @@ func describeAbroad(ctx context.Context, c *client.Client, name string) (Cluster
 	return Cluster{}, fmt.Errorf("no partner offers this site a cluster %.80q%s", name, suggest.Hint(name, names))
 }
 
-// placeAbroad takes all that is of this machine out of the scripts that go to partners. Each has been given exported.
+// placeAbroad takes all that is of this machine out of the scripts that go to partners, or through ssh. Each has been given exported.
 func (r *reader) placeAbroad(pieces []*tuttiv1.Piece, whole part, exported []string) {
 	for _, piece := range pieces {
-		jobspec.CopyScriptAcross(piece)
+		jobspec.CopyScriptBetween(piece, r.Site.IsFar)
 	}
 	for option := range jobspec.EveryOption(pieces) {
 		script := option.Script
-		if script == nil || jobspec.OnlyEnv(script) || !jobspec.Remote(option) {
+		if script == nil || jobspec.OnlyEnv(script) || !r.Site.IsFar(option) {
 			continue
 		} else if script.Hetjob {
-			r.fail("", "a hetjob's one script cannot reach the nodes of %s, which is a partner's: give each piece its own, in a workflow file", option.Cluster)
+			r.fail("", "a hetjob's one script cannot reach the nodes of %s, which is a partner's or is reached through ssh: give each piece its own, in a workflow file", option.Cluster)
 		}
 		own := slices.DeleteFunc(slices.Clone(script.Env), func(entry string) bool { return slices.Contains(exported, entry) })
 		script.Env = slices.Concat(r.named(whole["export"]), own, []string{"SLURM_SUBMIT_DIR=$PWD"})
@@ -63,7 +63,7 @@ func (r *reader) named(export setting) (env []string) {
 	for _, item := range SplitExport(export.value) {
 		switch value := jobenv.Value(Inheritable(r.Env), item); {
 		case strings.EqualFold(item, "ALL"):
-			r.warn(export.at, "a partner's cluster gets only the variables that --export names")
+			r.warn(export.at, "a partner's cluster, or one that is reached through ssh, gets only the variables that --export names")
 		case strings.Contains(item, "="):
 			env = append(env, item)
 		case value != "":

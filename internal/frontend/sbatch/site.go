@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
@@ -32,6 +33,13 @@ type Site struct {
 	// Recount, if set, gives Clusters afresh. It is called at most once, for a name that
 	// they lack or a job that suits none of them.
 	Recount func() []string
+	// OverSSH, if set, reports whether a cluster is reached that way.
+	OverSSH func(cluster string) bool
+}
+
+// IsFar reports whether a piece runs where this machine's folders and variables mean nothing.
+func (s Site) IsFar(piece *tuttiv1.Piece) bool {
+	return jobspec.Remote(piece) || s.OverSSH != nil && s.OverSSH(piece.Cluster)
 }
 
 // A Cluster is what reading a script needs to know of one: its name, its classes
@@ -45,6 +53,7 @@ type Cluster struct {
 func FromFile(s *site.Site) Site {
 	return Site{
 		Clusters: s.ClusterNames(), Free: true,
+		OverSSH:  func(name string) bool { return s.Cluster(name).OverSSH() },
 		Describe: func(name string) (Cluster, error) { return Cluster{s.Cluster(name), s.Policy.MaxLimit}, nil },
 		// Only a scheduler knows a task's id, so its array stands in for it.
 		Resolve: func(name string) (uint64, error) {
@@ -76,7 +85,7 @@ func Live(ctx context.Context, c *client.Client) Site {
 		return cluster, err
 	}
 	return Site{
-		Clusters: c.ClusterNames(),
+		Clusters: c.ClusterNames(), OverSSH: c.OverSSH,
 		Describe: func(name string) (Cluster, error) { return describe(ctx, name) },
 		Glance: func(name string) (Cluster, error) {
 			ctx, cancel := context.WithTimeout(ctx, glancePatience)

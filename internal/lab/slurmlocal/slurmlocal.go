@@ -116,6 +116,13 @@ func StartOn(ctx context.Context, hosts Hosts, name string, nodes int, settings 
 			return nil, err
 		}
 	}
+	if slices.Contains(settings, LoginNode) {
+		if err := c.makeAccount(); err != nil {
+			return nil, err
+		} else if err := c.startLogin(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err = c.Revive(Controller)
 	for n := 1; n <= nodes && err == nil; n++ {
 		err = c.Revive(fmt.Sprint(name, n))
@@ -270,6 +277,9 @@ func (c *Cluster) Run(name string, args ...string) (string, error) {
 
 // Stop kills the cluster's daemons and all that they have started, and removes its folder.
 func (c *Cluster) Stop() error {
+	if c.running[Login] != nil {
+		_ = c.HangUp() // What follows reads the same list.
+	}
 	for name := range c.running {
 		_ = c.Signal(name, syscall.SIGKILL) // It may have ended by itself.
 	}

@@ -70,7 +70,7 @@ func Check(s *site.Site, group int, spec *tuttiv1.JobSpec, user string, admin bo
 			"send this job to the scheduler %q, not %q: workflows, bookings and jobs with a choice of nodes go to the parent, and other jobs to their cluster",
 			s.GroupName(owner), s.GroupName(group))
 	}
-	tidy(spec)
+	tidy(s, spec)
 	spec.User = cmp.Or(spec.User, user)
 	spec.Account = cmp.Or(spec.Account, s.HomeAccount(spec.User))
 	return nil
@@ -97,7 +97,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	for i, piece := range spec.Pieces {
-		if err := checkOptions(piece, s.Policy.MaxLimit); err != nil {
+		if err := checkOptions(s, piece, s.Policy.MaxLimit); err != nil {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}

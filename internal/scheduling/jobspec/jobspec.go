@@ -25,7 +25,7 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
 		Name: spec.Name, Account: spec.Account, NoRequeue: spec.NoRequeue, OnNodeLoss: spec.Pieces[piece].OnNodeLoss,
-		Comment: spec.Comment, Features: spec.Pieces[piece].Features, Abroad: slices.ContainsFunc(spec.Pieces, Remote),
+		Comment: spec.Comment, Features: spec.Pieces[piece].Features, Abroad: slices.ContainsFunc(spec.Pieces, Tunnelled),
 		PrepareLimit: int64(core.DurationOf(spec.Pieces[piece].PrepareLimit)), Exclude: spec.Pieces[piece].Exclude,
 	}
 	if spec.Grace != nil {

@@ -13,8 +13,10 @@ import (
 	"tutti/internal/contract/site"
 )
 
+func overSSH(s *site.Site, piece *tuttiv1.Piece) bool { return s.Cluster(piece.Cluster).OverSSH() }
+
 // checkOptions checks a piece and its alternatives.
-func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
+func checkOptions(s *site.Site, piece *tuttiv1.Piece, maxLimit time.Duration) error {
 	if n := len(piece.GetOr()); n > MaxAlternatives {
 		return fmt.Errorf("it has %d alternatives, over the limit of %d", n, MaxAlternatives)
 	}
@@ -26,11 +28,13 @@ func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
 			err = fmt.Errorf("the range of nodes %d-%d ends below its start", option.Nodes, option.MaxNodes)
 		case n > 0 && len(option.Or) > 0:
 			err = errors.New("it has alternatives of its own; list them all under the piece")
+		case piece.Script != nil && inheritsScript(option) && overSSH(s, option) != overSSH(s, piece):
+			err = errors.New("only one of it and its piece is reached through ssh, so give it a script of its own")
 		case script == nil:
 		case piece.Script == nil && !OnlyEnv(script):
 			err = errors.New("it has a script, and its piece has none, so that may run nothing: give the script before the first alternative")
 		case n == 0 || !OnlyEnv(script):
-			err = cmp.Or(checkScript(script, Remote(option)), checkInputs(script.Inputs))
+			err = cmp.Or(checkScript(script, Remote(option) || overSSH(s, option)), checkInputs(script.Inputs))
 		case piece.Script == nil:
 			err = errors.New("it sets variables, and the piece has no script to give them to")
 		default:
@@ -114,11 +118,12 @@ func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 
 // tidy gives equal jobs one form. With no choice to make, the job's limit is its longest
 // piece's, and only shorter ones keep their own.
-func tidy(spec *tuttiv1.JobSpec) {
+func tidy(s *site.Site, spec *tuttiv1.JobSpec) {
 	for option := range EveryOption(spec.Pieces) {
 		option.Alternative, option.Exclude = 0, onOneLine(option.Exclude)
 		if option.Script != nil {
-			option.Script.Guest = false // Only a host sets it.
+			option.Script.Guest = false // Only a site sets it.
+			option.Script.Guest = overSSH(s, option) && !OnlyEnv(option.Script)
 		}
 		if !HasRange(option) {
 			option.MaxNodes = 0

@@ -19,6 +19,9 @@ import (
 // Remote reports whether a piece is for a partner's cluster, which is named as SITE/CLUSTER.
 func Remote(piece *tuttiv1.Piece) bool { return strings.Contains(piece.GetCluster(), "/") }
 
+// Tunnelled reports whether a piece can be reached only through a tunnel: it is remote, or its cluster is reached through ssh.
+func Tunnelled(piece *tuttiv1.Piece) bool { return Remote(piece) || piece.GetScript().GetGuest() }
+
 // Crosses reports whether any option of some pieces is remote.
 func Crosses(pieces []*tuttiv1.Piece) bool {
 	for option := range EveryOption(pieces) {
@@ -45,7 +48,7 @@ func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec, maxLimit, 
 	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, maxLimit), checkGrace(spec, maxGrace),
 		checkSize("the job", proto.Size(spec), MaxSize))
 	for _, piece := range spec.Pieces {
-		err = cmp.Or(err, checkOptions(piece, maxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
+		err = cmp.Or(err, checkOptions(s, piece, maxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
 	}
 	err = cmp.Or(err, checkNodeLosses(s, spec))
 	if err == nil && spec.Array != nil {
@@ -74,9 +77,12 @@ func SharesAcross(piece, option *tuttiv1.Piece) bool {
 }
 
 // CopyScriptAcross gives each such alternative a copy, so that only those at home need be given the submitter's variables.
-func CopyScriptAcross(piece *tuttiv1.Piece) {
+func CopyScriptAcross(piece *tuttiv1.Piece) { CopyScriptBetween(piece, Remote) }
+
+// CopyScriptBetween does that for any way of telling far pieces from near ones.
+func CopyScriptBetween(piece *tuttiv1.Piece, isFar func(*tuttiv1.Piece) bool) {
 	for _, option := range piece.Or {
-		if SharesAcross(piece, option) {
+		if piece.Script != nil && inheritsScript(option) && isFar(option) != isFar(piece) {
 			option.Script = changed(piece.Script, option.Script.GetEnv())
 			option.PrepareLimit = cmp.Or(option.PrepareLimit, piece.PrepareLimit)
 		}

@@ -93,6 +93,6 @@ func settle(s *site.Site, spec *tuttiv1.JobSpec, call *core.Call) {
 	}
 	if spec.Key != "" {
 		spec.Account = cmp.Or(spec.Account, s.HomeAccount(spec.User))
-		tidy(spec)
+		tidy(s, spec)
 	}
 }

@@ -76,7 +76,7 @@ func (p *Parent) hailed(hail *wire.Hail) (cluster, owner string, run *tuttiv1.Pi
 
 // sites returns those of the attempt's meeting.
 func (w *workflow) sites() (firsts []int32) {
-	if !jobspec.Crosses(w.asked.Pieces) {
+	if !jobspec.Crosses(w.asked.Pieces) && !slices.ContainsFunc(w.spec.Pieces, jobspec.Tunnelled) {
 		return nil
 	}
 	names := make([]string, len(w.asked.Pieces))
@@ -84,6 +84,8 @@ func (w *workflow) sites() (firsts []int32) {
 		for _, piece := range pt.pieces {
 			if pt.link.remote() {
 				names[piece], _, _ = strings.Cut(pt.link.cluster.Name, "/")
+			} else if pt.link.cluster.OverSSH() {
+				names[piece] = "/" + pt.link.cluster.Name
 			}
 		}
 	}

@@ -31,6 +31,7 @@ const (
 func bridgeVariable(ticket *wire.PilotTicket) string {
 	data, _ := proto.Marshal(&wire.PilotTicket{ // It came in a message.
 		Token: ticket.Token, Addresses: ticket.Addresses, Authority: ticket.Authority, Group: ticket.Group,
+		AddressFile: ticket.AddressFile, Name: ticket.Name, Keeper: ticket.Keeper,
 	})
 	return bridgeName + "=" + base64.StdEncoding.EncodeToString(data)
 }
@@ -46,8 +47,8 @@ func guardsTicket() *wire.PilotTicket {
 func callBridge(call *wire.PilotCall) *wire.PilotOrders {
 	ticket := guardsTicket()
 	answers := make(chan *wire.PilotOrders, len(ticket.Addresses))
-	for _, address := range ticket.Addresses {
-		go func() { answers <- callOnce(ticket, address, proto.CloneOf(call)) }()
+	for replica := range ticket.Addresses {
+		go func() { answers <- callOnce(ticket, replica, proto.CloneOf(call)) }()
 	}
 	for range ticket.Addresses {
 		if orders := <-answers; orders != nil {

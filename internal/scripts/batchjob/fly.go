@@ -58,6 +58,9 @@ func fly(dir string) (int, error) {
 	if err != nil {
 		return pilot.ExitLost, fmt.Errorf("the ticket is damaged: %w", err)
 	}
+	if os.Getenv(reservationName) == "" {
+		_ = os.Setenv(pilotName, ticket.Name) // The name has no NUL.
+	}
 	node := ownNode()
 	folder, err := lockFolder(dir)
 	if err != nil {
@@ -82,7 +85,22 @@ func fly(dir string) (int, error) {
 	return f.run(), nil
 }
 
+// takeOver gives all that orders name to an account whose name is not the one that Tutti knows its owner by.
+func takeOver(orders *wire.PilotOrders, account string) {
+	for _, order := range []*wire.StartShare{orders.Start, orders.Stage} {
+		if task := order.GetTask(); task != nil {
+			task.User = account
+		}
+	}
+	for _, visit := range orders.Visits {
+		visit.Owner = account
+	}
+}
+
 func (f *flight) obey(orders *wire.PilotOrders) {
+	if f.ticket.Account != "" {
+		takeOver(orders, f.ticket.Account)
+	}
 	if f.pilot.Obey(orders); orders.Dismissed {
 		f.stopDelivering()
 	}

@@ -2,11 +2,15 @@ package batchjob
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -26,8 +30,8 @@ const (
 // A phone keeps a connection to whichever replica leads the bridge. The others hang up, unless the phone
 // has found one out of reach. That may be the leader, so it then asks them to pass its calls on.
 type phone struct {
-	addresses []string
-	dialer    tls.Dialer
+	ticket *wire.PilotTicket
+	dialer tls.Dialer
 	// calls holds the latest call that has not been sent.
 	calls chan *wire.PilotCall
 }
@@ -35,9 +39,21 @@ type phone struct {
 func newPhone(ticket *wire.PilotTicket) (*phone, error) {
 	config, err := pki.PilotTLS(ticket.Authority, int(ticket.Group))
 	return &phone{
-		addresses: ticket.Addresses, calls: make(chan *wire.PilotCall, 1),
+		ticket: ticket, calls: make(chan *wire.PilotCall, 1),
 		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: answerTimeout}},
 	}, err
+}
+
+// dial calls one replica, through the login node if the ticket says so.
+func (p *phone) dial(ctx context.Context, replica int) (net.Conn, error) {
+	addresses := p.ticket.Addresses
+	if p.ticket.AddressFile != "" {
+		text, err := os.ReadFile(p.ticket.AddressFile)
+		if addresses = strings.Fields(string(text)); len(addresses) < len(p.ticket.Addresses) {
+			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return p.dialer.DialContext(ctx, "tcp", addresses[replica])
 }
 
 func (p *phone) call(call *wire.PilotCall) {
@@ -54,9 +70,9 @@ func (p *phone) dropCall() {
 
 // run never returns. It asks for a fresh call on each connection, since an old one has an old clock.
 func (p *phone) run(recall func(), obey func(*wire.PilotOrders)) {
-	for unreached := make([]bool, len(p.addresses)); ; time.Sleep(redialPause) {
-		for i, address := range p.addresses {
-			conn, err := p.dialer.Dial("tcp", address)
+	for unreached := make([]bool, len(p.ticket.Addresses)); ; time.Sleep(redialPause) {
+		for i := range unreached {
+			conn, err := p.dial(context.Background(), i)
 			if err == nil {
 				p.dropCall()
 				recall()
@@ -94,12 +110,12 @@ func (p *phone) talk(conn net.Conn, passOn bool, obey func(*wire.PilotOrders)) e
 }
 
 // callOnce returns one replica's answer to a call, which it may pass on, or nil.
-func callOnce(ticket *wire.PilotTicket, address string, call *wire.PilotCall) (answer *wire.PilotOrders) {
+func callOnce(ticket *wire.PilotTicket, replica int, call *wire.PilotCall) (answer *wire.PilotOrders) {
 	p, err := newPhone(ticket)
 	if err != nil {
 		return nil
 	}
-	conn, err := p.dialer.Dial("tcp", address)
+	conn, err := p.dial(context.Background(), replica)
 	if err != nil {
 		return nil
 	}

@@ -32,8 +32,9 @@ type process struct {
 	start uint64
 }
 
-// jobMarks are the variables that tell a task from those of any other job, cluster or node.
-var jobMarks = []string{"SLURM_JOB_ID", "SLURM_JOB_RESERVATION", "SLURMD_NODENAME"}
+// Clusters that share a machine may share job numbers and nodes' names too. A task is told from another cluster's by its
+// reservation, or else by its pilot's name. That variable begins as Slurm's own do, so that srun passes it on whatever it exports.
+const reservationName, pilotName = "SLURM_JOB_RESERVATION", "SLURM_TUTTI_PILOT"
 
 func (t *tasks) isEmpty() bool {
 	steps, err := t.list()
@@ -136,10 +137,8 @@ func markedStep(pid int) (step int, marked bool) {
 }
 
 func isOfThisJob(env []string) bool {
-	return !slices.ContainsFunc(jobMarks, func(name string) bool {
-		own := os.Getenv(name)
-		return own == "" || jobenv.Value(env, name) != own
-	})
+	shares := func(name string) bool { return os.Getenv(name) != "" && jobenv.Value(env, name) == os.Getenv(name) }
+	return shares("SLURM_JOB_ID") && shares("SLURMD_NODENAME") && (shares(reservationName) || shares(pilotName))
 }
 
 func environmentOf(pid int) []string {

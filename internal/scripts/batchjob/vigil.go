@@ -2,6 +2,7 @@ package batchjob
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -157,13 +158,14 @@ func (v *vigil) mourn() {
 
 // awaitStillPulse reports whether the bridge's pulse stood still before the pilot was heard again. A bridge that is up
 // waits longer for a node that is only cut off. The pulse is compared only with itself, since the clocks may differ.
-// Slurm may hide it, and it may be late, so the bridge itself is asked too.
+// Slurm may hide it, it may be late, and a plain account has none, so the bridge itself is asked too.
 func awaitStillPulse(silent context.Context, commands string) bool {
-	name := namePrefix.FindString(os.Getenv("SLURM_JOB_RESERVATION")) + "pulse"
+	ticket := guardsTicket()
+	name, keeper := namePrefix.FindString(ticket.Name)+"pulse", cmp.Or(ticket.Keeper, "root")
 	answered, excuses := &atomic.Bool{}, 0
 	for last, looks := "", 0; silent.Err() == nil; time.Sleep(pulseGap) {
 		ctx, cancel := context.WithTimeout(silent, sweepTime)
-		pulse, err := command(ctx, commands, "squeue", "--noheader", "--all", "--user=root", "--name="+name, "--format=%k").Output()
+		pulse, err := command(ctx, commands, "squeue", "--noheader", "--all", "--user="+keeper, "--name="+name, "--format=%k").Output()
 		cancel()
 		switch looks++; {
 		case err != nil:

@@ -1,6 +1,9 @@
 package batchjob
 
 import (
+	"context"
+	"net"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
@@ -10,8 +13,12 @@ import (
 
 // boards returns the ways to the bridge's replicas for a visit, which begin as any call does.
 func (f *flight) boards(passage *wire.Passage) []tether.Dialer {
-	ways := func(passOn bool) []tether.Dialer {
-		return tether.Dialers(f.phone.addresses, f.phone.dialer.Config, &wire.PilotCall{Token: f.ticket.Token, Passage: passage, PassOn: passOn})
+	ways := func(passOn bool) (all []tether.Dialer) {
+		hello := &wire.PilotCall{Token: f.ticket.Token, Passage: passage, PassOn: passOn}
+		for replica := range f.ticket.Addresses {
+			all = append(all, tether.Saying(hello, func(ctx context.Context) (net.Conn, error) { return f.phone.dial(ctx, replica) }))
+		}
+		return all
 	}
 	if passage.Abroad { // Only the leader lets those through.
 		return append(ways(false), ways(true)...)

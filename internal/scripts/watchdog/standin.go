@@ -42,3 +42,6 @@ func (h *Host) StandIn(visit *wire.Visit) {
 		}
 	}()
 }
+
+// Refuse tells a visitor why it cannot be served, and returns once it has heard that or has not come.
+func (h *Host) Refuse(visit *wire.Visit, why error) { h.refuse(visit, why) }

@@ -14,9 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/watchdog"
+	"tutti/internal/server/login"
 	"tutti/internal/server/slurmcli"
+	"tutti/internal/upkeep/folder"
 )
 
 const (
@@ -28,24 +32,41 @@ const (
 )
 
 // openSlurm prepares a bridge's replica, and refuses to start one that could not work.
-func (d *daemon) openSlurm() (err error) {
+func (d *daemon) openSlurm(ctx context.Context) (err error) {
 	cluster := d.Site.Group(d.Addr.Group)
 	if cluster == nil || cluster.Slurm == nil {
 		return nil
 	}
 	settings := *cluster.Slurm
+	ticket := &wire.PilotTicket{
+		Group: int32(cluster.Group), Addresses: d.credential.Schedulers[cluster.Group].Addresses, Authority: d.credential.AuthorityCertificate(),
+	}
+	host := &watchdog.Host{Boards: d.boards}
+	if d.machine = host; settings.Rights == site.User {
+		d.openLogin(ctx, settings, ticket, host)
+		return nil
+	}
 	if settings.Program == "" {
 		if settings.Program, err = os.Executable(); err != nil {
 			return err
 		}
 	}
-	d.slurm = slurmcli.New(settings, &wire.PilotTicket{
-		Group: int32(cluster.Group), Addresses: d.credential.Schedulers[cluster.Group].Addresses, Authority: d.credential.AuthorityCertificate(),
-	})
+	d.slurm = slurmcli.New(settings, ticket)
 	if err := d.slurm.Check(); err != nil {
 		return fmt.Errorf("the bridge to %s's Slurm cannot work: %w", cluster.Name, err)
 	}
 	return nil
+}
+
+// openLogin prepares a bridge that has a plain account. It starts whether or not the login node can be used, and warns of that.
+func (d *daemon) openLogin(ctx context.Context, settings site.Slurm, ticket *wire.PilotTicket, host *watchdog.Host) {
+	owner := folder.OwnUser()
+	d.slurm = slurmcli.New(settings, ticket)
+	link := login.NewLink(ctx, login.Bridge{
+		Settings: settings, Prefix: d.slurm.Prefix(), Group: d.Addr.Group, Addresses: ticket.Addresses, Authority: ticket.Authority,
+	}, d.log)
+	d.slurm.UseLogin(link, owner)
+	d.machine = &login.Machine{Link: link, Owner: owner, Local: host}
 }
 
 // admitPilots has a bridge's server take its pilots' calls too.

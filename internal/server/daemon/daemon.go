@@ -17,6 +17,7 @@ import (
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/tether"
+	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/gateway"
 	"tutti/internal/server/slurmcli"
@@ -65,8 +66,9 @@ type daemon struct {
 	hooks      *hooks
 	monitor    *monitor // nil on an agent
 	board      tether.Board
-	// slurm is nil unless this is a replica of a bridge.
-	slurm *slurmcli.Client
+	// slurm and machine are nil unless this is a replica of a bridge.
+	slurm   *slurmcli.Client
+	machine bridge.Machine
 	// bootTime turns monotonic time into the true time of witnesses.
 	bootTime core.Time
 	// stop ends the process with an error.

@@ -23,7 +23,6 @@ import (
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
-	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/gateway"
 	"tutti/internal/server/transport"
 	"tutti/internal/upkeep/folder"
@@ -33,7 +32,7 @@ import (
 const reopenPause = time.Second
 
 func (d *daemon) runReplica(ctx context.Context) error {
-	if err := d.openSlurm(); err != nil {
+	if err := d.openSlurm(ctx); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", cmp.Or(d.Listen, d.credential.Address(d.Addr)))
@@ -129,7 +128,7 @@ func (d *daemon) ofItsKind(env core.SchedulerEnv) core.Scheduler {
 	}
 	if d.slurm != nil {
 		b := bridge.New(env, d.Site, d.Addr.Group, d.slurm)
-		b.UseMachine(&watchdog.Host{Boards: d.boards})
+		b.UseMachine(d.machine)
 		return b
 	}
 	return child.New(env, d.Site, d.Addr.Group).WithPowerSwitch(d.powerSwitch(env))

@@ -37,11 +37,11 @@ var closedReasons = []string{"use this partition", "AccountNotAllowed", "QOSNotA
 
 // checkAdmission returns a refusal if the partition is closed to a job's account or QOS. Slurm takes such a job, and keeps that
 // reason on show only if it is held. Newer versions show none for an account. A trial that is left behind has a label that nobody wants.
-func (c *Client) checkAdmission(config *config, label string, job command) error {
+func (c *Client) checkAdmission(config *config, label string, job Command) error {
 	if !config.selective {
 		return nil
 	}
-	job.args = slices.Concat(job.args, []string{"--hold", "--job-name=" + c.prefix + label + "-trial"})
+	job.Args = slices.Concat(job.Args, []string{"--hold", "--job-name=" + c.prefix + label + "-trial"})
 	id, err := c.submit(job)
 	if err != nil {
 		return nil //nolint:nilerr // The job itself will be told the same.

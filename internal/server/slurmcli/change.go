@@ -73,7 +73,7 @@ func (c *Client) Submit(s bridge.Submission) error {
 		return err
 	}
 	if s.Ticket == nil {
-		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment="+rankComment)
+		cmd.Args = append(cmd.Args, "--begin=now+520weeks", "--comment="+rankComment)
 		if err = c.checkAdmission(config, s.Label, cmd); err == nil {
 			_, err = c.submit(cmd)
 		}
@@ -84,45 +84,65 @@ func (c *Client) Submit(s bridge.Submission) error {
 }
 
 // ownersJob returns the command that asks for what a submission does, and runs nothing.
-func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd command, _ error) {
-	owner, err := watchdog.Credential(s.User, s.Group)
-	if errors.Is(err, watchdog.ErrNoAccount) {
-		return cmd, bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
-	} else if err != nil {
-		return cmd, err
-	}
+func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd Command, err error) {
 	if s.Ticket == nil {
 		s.Size = max(s.Size, int32(config.MinNodes)) // A range may begin lower.
 	}
 	cmd = c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", minutes(s.Limit)), "--exclusive", c.memoryFor(config, s.Names, s.Memory))
-	cmd.as, cmd.owner = owner, s.User
+	if err = c.giveTo(&cmd, s); err != nil {
+		return cmd, err
+	}
+	if s.MinLimit != 0 {
+		cmd.Args = append(cmd.Args, fmt.Sprint("--time-min=", minutes(s.MinLimit)))
+	}
 	for _, option := range [][2]string{{"--account=", s.Account}, {"--partition=", s.Partition}, {"--qos=", s.QOS}} {
 		if option[1] != "" {
-			cmd.args = append(cmd.args, option[0]+option[1])
+			cmd.Args = append(cmd.Args, option[0]+option[1])
 		}
 	}
 	if s.GPUs > 0 {
-		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
+		cmd.Args = append(cmd.Args, fmt.Sprint("--gres=gpu:", s.GPUs))
 	}
 	return cmd, nil
 }
 
+// giveTo has a submission's owner run its command.
+func (c *Client) giveTo(cmd *Command, s bridge.Submission) (err error) {
+	if cmd.owner, err = c.ownName(s.User); err != nil || c.login != nil {
+		return err
+	}
+	if cmd.as, err = watchdog.Credential(s.User, s.Group); errors.Is(err, watchdog.ErrNoAccount) {
+		return bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
+	}
+	return err
+}
+
 // makePilot has an owner's job run a piece.
-func (c *Client) makePilot(cmd *command, s bridge.Submission) error {
-	cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--comment="+s.Comment)
+func (c *Client) makePilot(cmd *Command, s bridge.Submission) error {
+	if cmd.Args = append(cmd.Args, "--comment="+s.Comment); s.Reservation != "" {
+		cmd.Args = append(cmd.Args, "--reservation="+c.prefix+s.Reservation)
+	}
 	// Before version 23, a list of nodes cannot be one to choose from.
 	if s.Spares == 0 {
-		cmd.args = append(cmd.args, "--nodelist="+slurmList(s.Names))
+		cmd.Args = append(cmd.Args, "--nodelist="+slurmList(s.Names))
 	} else if s.Excluded != "" {
-		cmd.args = append(cmd.args, "--exclude="+slurmList(s.Excluded))
+		cmd.Args = append(cmd.Args, "--exclude="+slurmList(s.Excluded))
 	}
 	// The job gets its nodes' limits, and not the bridge's own.
-	cmd.args = append(cmd.args, "--propagate=NONE")
+	cmd.Args = append(cmd.Args, "--propagate=NONE")
 	ticket := proto.CloneOf(c.ticket)
 	proto.Merge(ticket, s.Ticket)
 	ticket.Name, ticket.Gpus = c.prefix+s.Label, s.GPUs
+	program := c.Program
+	if c.login != nil {
+		account, err := c.login.Account()
+		if err != nil {
+			return err
+		}
+		program, ticket.Commands, ticket.AddressFile, ticket.Account = account.Program, account.Commands, account.AddressFile, account.Name
+	}
 	data, err := proto.Marshal(ticket)
-	cmd.input = batchjob.Script(c.Program, base64.StdEncoding.EncodeToString(data))
+	cmd.Input = batchjob.Script(program, base64.StdEncoding.EncodeToString(data))
 	return err
 }
 
@@ -152,15 +172,15 @@ func slurmList(list string) string {
 }
 
 // sbatch returns the command that submits a job which does nothing.
-func (c *Client) sbatch(label string, args ...string) command {
+func (c *Client) sbatch(label string, args ...string) Command {
 	args = append(args, "--parsable", "--job-name="+c.prefix+label, "--no-requeue", "--chdir=/", "--output=/dev/null")
 	if c.Partition != "" {
 		args = append(args, "--partition="+c.Partition)
 	}
-	return command{name: "sbatch", args: args, input: batchjob.EmptyScript, owner: root}
+	return Command{Name: "sbatch", Args: args, Input: batchjob.EmptyScript, owner: root}
 }
 
-func (c *Client) submit(cmd command) (uint64, error) {
+func (c *Client) submit(cmd Command) (uint64, error) {
 	output, err := c.run(cmd)
 	if says(err, "SubmitJob", "job submit limit") {
 		return 0, fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
@@ -184,12 +204,18 @@ func (c *Client) Cancel(j *bridge.Job) error {
 	if isTrigger(j) {
 		return c.clearTriggers(c.pulseCommand(), func(string) bool { return true })
 	}
-	return c.tell("scancel", "--name="+j.Name, onlyOf(ownerOf(j)), fmt.Sprint(j.ID))
+	owner, err := c.ownerOf(j)
+	if err != nil {
+		return err
+	}
+	return c.tell("scancel", "--name="+j.Name, c.onlyOf(owner), fmt.Sprint(j.ID))
 }
 
 // onlyOf returns scancel's option for a user's jobs. From version 26 it refuses the name nobody, but not that account's number.
-func onlyOf(user string) string {
-	if account, err := watchdog.Credential(user, nil); err == nil {
+func (c *Client) onlyOf(user string) string {
+	if c.login != nil {
+		return "--user=" + user // This machine's accounts are others.
+	} else if account, err := watchdog.Credential(user, nil); err == nil {
 		return fmt.Sprint("--user=", account.Uid)
 	}
 	return "--user=" + user
@@ -197,14 +223,18 @@ func onlyOf(user string) string {
 
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
 func (c *Client) update(j *bridge.Job, changes ...string) error {
+	owner, err := c.ownerOf(j)
+	if err != nil {
+		return err
+	}
 	records, err := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))
 	if err != nil {
 		return err
 	}
-	if len(records) != 1 || records[0]["Name"] != j.Name || records[0]["UserName"] != ownerOf(j) {
+	if len(records) != 1 || records[0]["Name"] != j.Name || records[0]["UserName"] != owner {
 		return fmt.Errorf("job %d is no longer the bridge's", j.ID)
 	}
 	return c.tell("scontrol", append([]string{"update", fmt.Sprint("JobId=", j.ID)}, changes...)...)
 }
 
-func ownerOf(j *bridge.Job) string { return cmp.Or(j.User, root) }
+func (c *Client) ownerOf(j *bridge.Job) (string, error) { return c.ownName(cmp.Or(j.User, root)) }

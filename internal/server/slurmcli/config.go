@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
-	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/units"
 )
 
@@ -75,7 +72,7 @@ func (c *Client) readConfig() (*config, error) {
 	c.mu.Lock()
 	known := c.config
 	c.mu.Unlock()
-	if known != nil && time.Since(known.at) < configLife {
+	if known != nil && time.Since(known.at) < c.configLife() {
 		return known, nil
 	}
 	began := time.Now()
@@ -84,6 +81,9 @@ func (c *Client) readConfig() (*config, error) {
 		return nil, err
 	}
 	answered := time.Now()
+	if !c.Reserves() && strings.Contains(readSettings(settings)["PrivateData"], "nodes") {
+		return nil, errors.New("the account has no right to see the nodes, since Slurm has PrivateData=nodes: that takes an Operator")
+	}
 	partitions, err := c.ask("scontrol", "--all", "--oneliner", "show", "partition")
 	if err != nil {
 		return nil, err
@@ -92,9 +92,11 @@ func (c *Client) readConfig() (*config, error) {
 	if err != nil {
 		return nil, err
 	}
-	excluded, err := c.ask("squeue", "--noheader", "--all", "--states=PD", "--format=%A=%x")
-	if err != nil {
-		return nil, err
+	var excluded string
+	if c.Reserves() {
+		if excluded, err = c.ask("squeue", "--noheader", "--all", "--states=PD", "--format=%A=%x"); err != nil {
+			return nil, err
+		}
 	}
 	read := c.parseConfig(settings, partitions, began, answered)
 	read.overheads, read.excluded = readOverheads(nodes), pairs(excluded)
@@ -117,6 +119,13 @@ func (c *Client) readConfig() (*config, error) {
 	}
 	c.config = read
 	return read, nil
+}
+
+func (c *Client) configLife() time.Duration {
+	if c.Reserves() {
+		return configLife
+	}
+	return plainConfigLife
 }
 
 func readSettings(settings string) record {
@@ -156,7 +165,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], partitions: nodes, Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
 		MaxLimit: partition.limit("MaxTime"), MinNodes: int(partition.number("MinNodes")), MaxNodes: int(partition.number("MaxNodes")),
-		ByArrival: all["PriorityType"] == "priority/basic",
+		ByArrival: all["PriorityType"] == "priority/basic", Unprivileged: !c.Reserves(),
 	}}
 	if !read.ByArrival {
 		read.AgeWeight, read.MaxAge, read.AgePeriod = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge"), all.limit("PriorityCalcPeriod")
@@ -182,7 +191,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.Prologs, read.Epilog = countPrologs(all), all.names("Epilog") || all.names("EpilogSlurmctld")
 	read.accounting = readAccounting(all, partitions)
 	read.parse = func(name string) *config {
-		return (&Client{Slurm: site.Slurm{Partition: name, LeadTime: c.LeadTime}}).parseConfig(settings, partitions, began, answered)
+		return (&Client{Slurm: site.Slurm{Rights: c.Rights, Partition: name, LeadTime: c.LeadTime}}).parseConfig(settings, partitions, began, answered)
 	}
 	read.Overrun = min(read.Overrun, read.LeadTime)
 
@@ -196,11 +205,11 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, known)
 	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", known)
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
-	lacks(partition["ExclusiveTopo"] == "YES" || partition["Exclusive"] == "TOPO",
+	lacks(c.Reserves() && (partition["ExclusiveTopo"] == "YES" || partition["Exclusive"] == "TOPO"),
 		"Slurm's partition %s gives each job a whole block or switch (ExclusiveTopo), and a bridge reserves only nodes: give it a partition without that", read.partition)
-	lacks(all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1",
+	lacks(c.Reserves() && (all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1"),
 		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
-	lacks(all["OverTimeLimit"] == "UNLIMITED", "with OverTimeLimit=UNLIMITED no time is safe to promise: set a number of minutes")
+	lacks(c.Reserves() && all["OverTimeLimit"] == "UNLIMITED", "with OverTimeLimit=UNLIMITED no time is safe to promise: set a number of minutes")
 	now := time.Unix(all.number("now"), 0)
 	lacks(now.Before(began.Add(-maxSkew)) || now.After(answered.Add(maxSkew)),
 		"the controller's clock is %s from the bridge's: keep both in time with NTP", units.FormatDuration(now.Sub(began).Abs().Round(time.Second)))
@@ -248,57 +257,4 @@ func (c *config) checkCPUs(nodes string) {
 func (c *config) refuse(format string, args ...any) {
 	why := fmt.Sprintf(format, args...)
 	c.Obstacles, c.unusable = slices.Insert(slices.Clone(c.Obstacles), len(c.unusable), why), append(slices.Clone(c.unusable), why)
-}
-
-// Check says all that would keep the bridge from working. A controller that is only down is
-// no reason not to start, since pieces may be running and need their leases.
-func (c *Client) Check() error {
-	if lacks := c.lacks(); lacks != nil {
-		return errors.New(strings.Join(lacks, "; "))
-	}
-	return nil
-}
-
-func (c *Client) lacks() (lacks []string) {
-	lack := func(format string, args ...any) { lacks = append(lacks, fmt.Sprintf(format, args...)) }
-	if os.Geteuid() != 0 {
-		lack("the bridge must run as root, to make reservations and to submit each piece as its owner")
-	}
-	if _, err := os.ReadFile(c.Conf); err != nil {
-		lack("it cannot read Slurm's configuration: %v", err)
-	}
-	for _, name := range []string{"scontrol", "squeue", "sinfo", "sbatch", "scancel", "strigger", "srun"} {
-		if _, err := os.Stat(filepath.Join(c.Commands, name)); err != nil {
-			lack("Slurm's %s is not in %s: install Slurm's commands, or give their folder as commands in the site file", name, c.Commands)
-			break
-		}
-	}
-	if info, err := os.Stat(c.Program); err != nil || info.Mode()&1 == 0 {
-		lack("%s is not a program that everyone may run: pieces need tutti there, on the nodes and on the controller's machine", c.Program)
-	}
-	if strings.ContainsAny(c.Program+c.Conf+c.Commands, " \t") {
-		lack("Slurm's triggers take no path with a space in it, so %q, %q and %q may have none", c.Program, c.Conf, c.Commands)
-	}
-	if lacks != nil {
-		return lacks
-	}
-	config, err := c.readConfig()
-	if err != nil {
-		return nil // The bridge's status warns of it.
-	}
-	lacks = append(lacks, config.unusable...)
-	if !config.barsRoot {
-		_, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1"))
-		c.refusesRoot.Store(err != nil && isRefusalOfRoot(err))
-		c.config = nil
-	}
-	if _, err := watchdog.Credential(config.slurmUser, nil); err != nil {
-		lack("it cannot become SlurmUser, %s, who alone may set triggers: %v", config.slurmUser, err)
-	}
-	return lacks
-}
-
-// isRefusalOfRoot tells a lack of rights from a lack of nodes, for which --test-only fails too.
-func isRefusalOfRoot(err error) bool {
-	return isFinal(err) || says(err, "Invalid user")
 }

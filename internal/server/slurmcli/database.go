@@ -16,8 +16,8 @@ type listing struct {
 	asking bool
 }
 
-func sacctmgr(timeout time.Duration, table string, fields ...string) command {
-	return command{name: "sacctmgr", args: []string{"--noheader", "--parsable2", "show", table, "format=" + strings.Join(fields, ",")}, timeout: timeout}
+func sacctmgr(timeout time.Duration, table string, fields ...string) Command {
+	return Command{Name: "sacctmgr", Args: []string{"--noheader", "--parsable2", "show", table, "format=" + strings.Join(fields, ",")}, Timeout: timeout}
 }
 
 // listQOSes returns the database's latest answer, or "". One that comes too late serves the next call.

@@ -23,6 +23,12 @@ func minutes(limit time.Duration) int64 { return int64(limit / time.Minute) }
 // Prolong implements bridge.Slurm.
 func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
 	limit, short := j.LimitFor(end, now())
+	if !c.Reserves() {
+		if short {
+			limit += time.Minute
+		}
+		return c.update(j, fmt.Sprint("TimeLimit=", minutes(limit))) // A user can only lower it.
+	}
 	if err := c.setEnd(j, end, limit); err != nil || !short || c.callRounder(j.ID, limit, end) == nil {
 		return err
 	}

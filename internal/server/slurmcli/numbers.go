@@ -37,12 +37,12 @@ func (c *Client) noteNumbers(jobs []record) {
 	}
 }
 
-func (c *Client) submitPilot(cmd command) error {
+func (c *Client) submitPilot(cmd Command) error {
 	c.mu.Lock()
 	trial, toSkip := cmd, c.numbers.toSkip
 	c.numbers.toSkip = 0
 	c.mu.Unlock()
-	trial.args = append(slices.Clip(cmd.args), "--test-only")
+	trial.Args = append(slices.Clip(cmd.Args), "--test-only")
 	for began := time.Now(); toSkip > 0 && time.Since(began) < time.Second; toSkip-- {
 		_, _ = c.run(trial) // It takes a number even if it could not start.
 	}

@@ -72,10 +72,10 @@ func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 }
 
 // held returns the command that submits a job of root's. One that names no memory may get more than a cap allows.
-func (c *Client) held(config *config, label string, args ...string) command {
+func (c *Client) held(config *config, label string, args ...string) Command {
 	cmd := c.sbatch(label, append(args, "--hold", "--time=1", "--mem=1")...)
 	if config.refuge != "" {
-		cmd.args = append(cmd.args, "--partition="+config.refuge)
+		cmd.Args = append(cmd.Args, "--partition="+config.refuge)
 	}
 	return cmd
 }
@@ -100,7 +100,7 @@ func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err err
 		if cmd, err = c.ownersJob(config.of(sponsor.Partition), sponsor); err != nil {
 			return err
 		}
-		cmd.args, starter.Name, starter.User = append(cmd.args, "--hold"), c.prefix+sponsor.Label, sponsor.User
+		cmd.Args, starter.Name, starter.User = append(cmd.Args, "--hold"), c.prefix+sponsor.Label, sponsor.User
 	}
 	if starter.ID, err = c.submit(cmd); err != nil {
 		if !config.barsRoot {
@@ -130,7 +130,7 @@ func isDuplicate(err error) bool { return err != nil && strings.Contains(err.Err
 
 // strigger runs that command as the controller's account, which a reaper has already.
 func (c *Client) strigger(args ...string) (string, error) {
-	cmd := command{name: "strigger", args: args}
+	cmd := Command{Name: "strigger", Args: args}
 	if c.ticket != nil {
 		config, err := c.readConfig()
 		if err != nil {

@@ -66,5 +66,5 @@ func (c *Client) checkName(id uint64, owner string) error {
 	}
 	return errors.Join(
 		bridge.Refusal("a plug-in of Slurm's renames its jobs: have that leave names which begin with tutti- alone"),
-		c.tell("scancel", onlyOf(owner), fmt.Sprint(id)))
+		c.tell("scancel", c.onlyOf(owner), fmt.Sprint(id)))
 }

@@ -19,7 +19,11 @@ import (
 
 // Scan implements bridge.Slurm.
 func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bridge.Scan, error) {
-	s, err := c.scan(known, partitions)
+	scan := c.scan
+	if c.login != nil {
+		scan = c.scanOwnJobs
+	}
+	s, err := scan(known, partitions)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
@@ -40,42 +44,66 @@ func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bri
 	return s, nil
 }
 
+// sayings are Slurm's answers for one scan.
+type sayings struct {
+	config       *config
+	named        []string
+	nodes, jobs  []record
+	partial      bool
+	reservations string
+	triggers     leftovers
+}
+
 func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Scan, error) {
 	config, err := c.readConfig()
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(named), func(name string) bool { return config.partitions[name] == "" })
-	var nodes, jobs []record
-	var reservations string
+	said := &sayings{}
 	var asking errgroup.Group
-	var partial bool
 	asking.Go(func() (err error) {
-		nodes, partial, err = c.listNodes(config, slices.Concat(others, []string{config.partition}))
+		said.nodes, said.partial, err = c.listNodes(config, config.covered(named))
 		return err
 	})
 	asking.Go(func() (err error) {
-		jobs, err = c.list("squeue", slices.Concat(jobFields, config.victimFields(), config.noticeFields, config.payerFields, []string{folderField}), "--all", "--states=all")
+		said.jobs, err = c.listJobs(config)
 		return err
 	})
 	asking.Go(func() (err error) {
-		reservations, err = c.ask("scontrol", "--oneliner", "show", "reservation")
+		said.reservations, err = c.ask("scontrol", "--oneliner", "show", "reservation")
 		return err
 	})
-	var triggers leftovers
 	if config.barsRoot {
-		asking.Go(func() error { return c.addTriggerPulse(&triggers) })
+		asking.Go(func() error { return c.addTriggerPulse(&said.triggers) })
 	}
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
+	s := c.readScan(config, said, known, named)
+	return s, c.addLimits(s, config)
+}
+
+// existing returns those of some partitions that Slurm has, and covered adds the bridge's own.
+func (c *config) existing(named []string) []string {
+	return slices.DeleteFunc(slices.Clone(named), func(name string) bool { return c.partitions[name] == "" })
+}
+
+func (c *config) covered(named []string) []string { return append(c.existing(named), c.partition) }
+
+func (c *Client) listJobs(config *config, only ...string) ([]record, error) {
+	fields := slices.Concat(jobFields, config.victimFields(), config.noticeFields, config.payerFields, []string{folderField})
+	return c.list("squeue", fields, append(only, "--all", "--states=all")...)
+}
+
+func (c *Client) readScan(config *config, said *sayings, known map[bridge.JobID]string, named []string) *bridge.Scan {
+	nodes, jobs, reservations := said.nodes, said.jobs, said.reservations
 	c.markNamesakes(jobs, known)
 	c.noteNumbers(jobs)
-	s := &bridge.Scan{Settings: config.Settings, Partial: partial, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
+	s := &bridge.Scan{Settings: config.Settings, Partial: said.partial, Jobs: said.triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
 	s.Leaves, nodes = config.leaves, config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
-		name: config.partition, others: others, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
+		name: config.partition, others: config.existing(named), scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
 	}
 	s.Islands = home.islands(config.trees)
 	urgentPriority := c.urgentPriority(&config.preemption, jobs)
@@ -92,7 +120,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		}
 	}
 	s.Reservations = c.readReservations(reservations, places, config.repeatsByStart)
-	return s, c.addLimits(s, config)
+	return s
 }
 
 // addPartitions adds the settings of the named ones to a scan. It returns each node once, with those that it is in.

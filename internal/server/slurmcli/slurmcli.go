@@ -44,10 +44,14 @@ type Client struct {
 	prefix string
 	// ticket has what every pilot is told. A reaper has none.
 	ticket *wire.PilotTicket
+	// login is nil unless the bridge has only a plain account, which is owner's.
+	login Login
+	owner string
 	// refusesRoot is set once Slurm has refused a job of root's.
 	refusesRoot atomic.Bool
 
-	// sleepers and namesakes are for one scan at a time.
+	// sleepers, lastSaid and namesakes are for one scan at a time.
+	lastSaid  *sayings
 	sleepers  sleepers
 	namesakes map[bridge.JobID]bool
 	// listings has each by its fields. Mu guards what is in them.
@@ -76,17 +80,28 @@ func New(settings site.Slurm, ticket *wire.PilotTicket) *Client {
 	return &Client{Slurm: settings, prefix: fmt.Sprintf("tutti-%x-", digest[:4]), ticket: ticket}
 }
 
-// A command is one of Slurm's.
-type command struct {
-	name string
-	args []string
+// Prefix begins the name of all that this bridge makes.
+func (c *Client) Prefix() string { return c.prefix }
+
+// A Command is one of Slurm's.
+type Command struct {
+	Name  string
+	Args  []string
+	Input string
+	// Timeout replaces the usual one, unless it is zero.
+	Timeout time.Duration
 	// as is who runs it, unless it is nil.
-	as    *syscall.Credential
-	input string
+	as *syscall.Credential
 	// owner is the name of the user whose job it submits.
 	owner string
-	// timeout replaces the usual one, unless it is zero.
-	timeout time.Duration
+}
+
+// A Result is what came of a command.
+type Result struct {
+	Output string
+	// Cause is empty if it succeeded. It, Aside and Answered are those of a failure.
+	Cause, Aside string
+	Answered     bool
 }
 
 // A complaint is a command's standard error. It gives up an sbatch that begins to wait for room in a full queue.
@@ -104,37 +119,54 @@ func (c *complaint) Write(data []byte) (int, error) {
 }
 
 // run returns what a command printed. An error is the last line of its complaint, with any limit that the one before names.
-func (c *Client) run(cmd command) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(cmd.timeout, commandTimeout))
+func (c *Client) run(cmd Command) (_ string, err error) {
+	var result Result
+	if cmd.Timeout = cmp.Or(cmd.Timeout, commandTimeout); c.login == nil {
+		result = c.Run(cmd)
+	} else if result, err = c.login.Run(cmd); err != nil {
+		return "", err
+	}
+	if result.Cause != "" {
+		return "", failure{cmd.Name, clipped(result.Cause), clipped(result.Aside), result.Answered}
+	}
+	return result.Output, nil
+}
+
+// Run runs a command on this machine.
+func (c *Client) Run(cmd Command) Result {
+	ctx, cancel := context.WithTimeout(context.Background(), cmd.Timeout)
 	defer cancel()
-	process := exec.CommandContext(ctx, filepath.Join(c.Commands, cmd.name), cmd.args...)
+	process := exec.CommandContext(ctx, filepath.Join(c.Commands, cmd.Name), cmd.Args...)
 	// Variables such as SQUEUE_STATES would change the answers, and a job inherits sbatch's.
-	process.Env = []string{"SLURM_CONF=" + c.Conf, "PATH=/usr/local/bin:/usr/bin:/bin"}
-	if cmd.name != "sbatch" {
+	process.Env = []string{"PATH=/usr/local/bin:/usr/bin:/bin"}
+	if c.Conf != "" {
+		process.Env = append(process.Env, "SLURM_CONF="+c.Conf)
+	}
+	if cmd.Name != "sbatch" {
 		process.Env = append(process.Env, "TZ=UTC", "SLURM_TIME_FORMAT=%s")
 	}
 	complaint := complaint{giveUp: cancel}
-	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.input), &complaint, time.Second
+	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.Input), &complaint, time.Second
 	process.SysProcAttr = &syscall.SysProcAttr{Credential: cmd.as}
 	output, err := process.Output()
 	if err == nil {
-		return string(output), nil
+		return Result{Output: string(output)}
 	}
 	lines := strings.Split(strings.TrimSpace(complaint.String()), "\n")
-	cause, aside := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: "), ""
+	cause, aside := strings.TrimPrefix(lines[len(lines)-1], cmd.Name+": error: "), ""
 	if limit := namedLimit.FindStringSubmatch(complaint.String()); limit != nil {
 		cause = passesLimit + limit[1]
 	} else if strings.HasPrefix(cause, submissionFailed) && len(lines) > 1 {
-		aside = strings.TrimPrefix(lines[len(lines)-2], cmd.name+": error: ")
+		aside = strings.TrimPrefix(lines[len(lines)-2], cmd.Name+": error: ")
 	}
 	answered := ctx.Err() == nil && cause != "" && process.ProcessState != nil && process.ProcessState.Exited()
-	return "", failure{cmd.name, clipped(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error())), clipped(aside), answered}
+	return Result{Cause: cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), Aside: aside, Answered: answered}
 }
 
 func clipped(text string) string { return fmt.Sprintf("%.300s", strings.ToValidUTF8(text, "?")) }
 
 func (c *Client) ask(name string, args ...string) (string, error) {
-	return c.run(command{name: name, args: args})
+	return c.run(Command{Name: name, Args: args})
 }
 
 func (c *Client) tell(name string, args ...string) error {

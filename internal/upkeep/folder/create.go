@@ -130,12 +130,16 @@ func (f Folder) saveAuthority(authority *pki.Authority) error {
 	return WritePrivate(f.authority(), data)
 }
 
-func (f Folder) renewCreator(authority *pki.Authority) error {
-	name := "admin"
+// OwnUser returns the name that a site gives whoever runs this process.
+func OwnUser() string {
 	if me, err := user.Current(); err == nil {
-		name = me.Username
+		return me.Username
 	}
-	credential, err := authority.IssueUser(name, true, pki.UserLife)
+	return "admin"
+}
+
+func (f Folder) renewCreator(authority *pki.Authority) error {
+	credential, err := authority.IssueUser(OwnUser(), true, pki.UserLife)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 	for group := range len(s.Clusters) + 1 {
 		replicas, cluster := s.Replicas(group), s.Group(group)
 		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas)), Since: issued.Restore}
-		if cluster != nil {
+		if now.OverSSH = cluster.OverSSH(); cluster != nil {
 			now.Layout, now.Edits = cluster.Layouts[len(cluster.Layouts)-1], uint32(len(cluster.Layouts)-1)
 		}
 		if group >= len(issued.Schedulers) && !cluster.Added {

@@ -1,0 +1,147 @@
+package slurmcli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
+)
+
+// A bridge with only a user's rights runs every command through a [Login], as one account. Every job is that account's, so
+// it serves one of Tutti's users, whose name may be another.
+
+// plainConfigLife takes the place of configLife, since a centre does not want its users to ask often.
+const plainConfigLife = 10 * time.Minute
+
+// A Login runs Slurm's commands on a login node. Its methods fail while that is out of reach.
+type Login interface {
+	Account() (*Account, error)
+	Run(Command) (Result, error)
+}
+
+// An Account is a plain one, as its login node knows it.
+type Account struct {
+	Name string
+	UID  int
+	// Commands, Program and AddressFile are the paths that a pilot needs.
+	Commands, Program, AddressFile string
+}
+
+// UseLogin has a new client work through a login node, for one of Tutti's users.
+func (c *Client) UseLogin(login Login, owner string) { c.login, c.owner = login, owner }
+
+// ownName returns the name by which Slurm knows one of Tutti's users.
+func (c *Client) ownName(user string) (string, error) {
+	if c.login == nil {
+		return user, nil
+	} else if user != c.owner {
+		return "", bridge.Refusal(fmt.Sprintf("the bridge has only the plain account of %s there, and no right to submit a job as %s: "+
+			`that takes rights = "operator" or "root"`, c.owner, user))
+	}
+	account, err := c.login.Account()
+	if err != nil {
+		return "", err
+	}
+	return account.Name, nil
+}
+
+// scanOwnJobs is scan for a plain account, in which every job is its owner's.
+func (c *Client) scanOwnJobs(known map[bridge.JobID]string, named []string) (*bridge.Scan, error) {
+	account, err := c.login.Account()
+	if err != nil {
+		return nil, err
+	}
+	config, err := c.readConfig()
+	if err != nil {
+		return nil, err
+	}
+	renamed := map[bridge.JobID]string{}
+	for id, label := range known {
+		id.User = account.Name
+		renamed[id] = label
+	}
+	said := &sayings{}
+	if said.jobs, err = c.listJobs(config, fmt.Sprint("--user=", account.UID)); err != nil {
+		return nil, err
+	}
+	if last := c.lastSaid; last != nil && last.config == config && slices.Equal(last.named, named) && c.onlyWaits(said.jobs, renamed) {
+		said.nodes, said.partial = last.nodes, last.partial
+	} else if said.nodes, said.partial, err = c.listNodes(config, config.covered(named)); err != nil {
+		return nil, err
+	}
+	c.lastSaid = &sayings{config: config, named: named, partial: said.partial}
+	for _, r := range said.nodes {
+		c.lastSaid.nodes = append(c.lastSaid.nodes, maps.Clone(r))
+	}
+	s := c.readScan(config, said, renamed, named)
+	for i := range s.Jobs {
+		if s.Jobs[i].User != "" {
+			s.Jobs[i].User = c.owner
+		}
+	}
+	return s, nil
+}
+
+// onlyWaits reports whether the bridge has jobs, and all are in the queue. Nothing then rests on the states of nodes.
+func (c *Client) onlyWaits(jobs []record, known map[bridge.JobID]string) bool {
+	waiting := map[bridge.JobID]bool{}
+	for _, r := range jobs {
+		switch own := cmp.Or(known[r.jobID()], c.labelOf(r["Name"])) != ""; {
+		case own && isPending(r.state()):
+			waiting[r.jobID()] = true
+		case own && !isOver(r.state()):
+			return false
+		}
+	}
+	for id := range known {
+		if !waiting[id] {
+			return false
+		}
+	}
+	return len(waiting) > 0
+}
+
+// ForLoginNode returns the client that runs a bridge's commands there, with the account's own environment filling in the settings.
+func ForLoginNode(settings site.Slurm, prefix string) (*Client, error) {
+	settings.Conf = cmp.Or(settings.Conf, os.Getenv("SLURM_CONF"))
+	if settings.Commands == "" {
+		if settings.Commands = findCommands(); settings.Commands == "" {
+			return nil, errors.New("Slurm's commands are not on the account's PATH: give their folder as commands in the site file") //nolint:staticcheck // It is a name.
+		}
+	}
+	c := &Client{Slurm: settings, prefix: prefix}
+	return c, asError(c.lacksFiles("scontrol", "squeue", "sinfo", "sbatch", "scancel", "srun"))
+}
+
+// findCommands passes over a folder of Tutti's own links, which have those names too.
+func findCommands() string {
+	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
+		if target, err := filepath.EvalSymlinks(filepath.Join(dir, "sbatch")); err == nil && filepath.IsAbs(dir) && !strings.HasPrefix(filepath.Base(target), "tutti") {
+			return dir
+		}
+	}
+	return ""
+}
+
+// CancelQueued cancels the bridge's pilots that have yet to start, and marks them so that this is not taken for their owner's doing.
+// One that has started leaves its gate by itself, or lives on its lease.
+func (c *Client) CancelQueued() error {
+	own := fmt.Sprint("--user=", os.Geteuid())
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "SubmitTime", "StartTime", folderField}, "--all", "--states=PD", own)
+	c.markNamesakes(records, nil)
+	for _, r := range records {
+		if label := c.labelOfJob(r); label != "" && !isReceipt(label) {
+			err = errors.Join(err, c.tell("scontrol", "update", "JobId="+r["JobID"], "Comment="+pilot.LostMark), c.tell("scancel", own, "--name="+r["Name"], r["JobID"]))
+		}
+	}
+	return err
+}
