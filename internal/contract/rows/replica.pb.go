@@ -146,7 +146,11 @@ type ReplicaState struct {
 	// Uncompared is set from when data of format 1 is opened until another replica's rows have agreed with it.
 	Uncompared bool `protobuf:"varint,13,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	// Tabled counts the writes that have handed Pebble whole tables.
-	Tabled        uint64 `protobuf:"varint,540,opt,name=tabled,proto3" json:"tabled,omitempty"`
+	Tabled uint64 `protobuf:"varint,540,opt,name=tabled,proto3" json:"tabled,omitempty"`
+	// Members has those of the applied entry, and each later change in the log. Formats before 8 have none.
+	Members []*wire.Members `protobuf:"bytes,14,rep,name=members,proto3" json:"members,omitempty"`
+	// Committed is the index of the last change that is known to be committed, which may be later than the applied entry.
+	Committed     uint64 `protobuf:"varint,15,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +279,20 @@ func (x *ReplicaState) GetUncompared() bool {
 func (x *ReplicaState) GetTabled() uint64 {
 	if x != nil {
 		return x.Tabled
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetMembers() []*wire.Members {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
 	}
 	return 0
 }
@@ -419,7 +437,7 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
 	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x1c\n" +
-	"\tauthority\x18\a \x01(\tR\tauthority\"\xcb\x03\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\"\x98\x04\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -438,7 +456,9 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\n" +
 	"uncompared\x18\r \x01(\bR\n" +
 	"uncompared\x12\x17\n" +
-	"\x06tabled\x18\x9c\x04 \x01(\x04R\x06tabled\"r\n" +
+	"\x06tabled\x18\x9c\x04 \x01(\x04R\x06tabled\x12-\n" +
+	"\amembers\x18\x0e \x03(\v2\x13.tutti.wire.MembersR\amembers\x12\x1c\n" +
+	"\tcommitted\x18\x0f \x01(\x04R\tcommitted\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +
@@ -467,20 +487,22 @@ var file_tutti_rows_replica_proto_goTypes = []any{
 	(*ReplicaBatch)(nil),     // 2: tutti.rows.ReplicaBatch
 	(*ReplicaLayouts)(nil),   // 3: tutti.rows.ReplicaLayouts
 	(*wire.LogPosition)(nil), // 4: tutti.wire.LogPosition
-	(*wire.RowChange)(nil),   // 5: tutti.wire.RowChange
-	(*wire.Witness)(nil),     // 6: tutti.wire.Witness
+	(*wire.Members)(nil),     // 5: tutti.wire.Members
+	(*wire.RowChange)(nil),   // 6: tutti.wire.RowChange
+	(*wire.Witness)(nil),     // 7: tutti.wire.Witness
 }
 var file_tutti_rows_replica_proto_depIdxs = []int32{
 	4, // 0: tutti.rows.ReplicaState.applied:type_name -> tutti.wire.LogPosition
 	4, // 1: tutti.rows.ReplicaState.dropped:type_name -> tutti.wire.LogPosition
 	4, // 2: tutti.rows.ReplicaState.last:type_name -> tutti.wire.LogPosition
-	5, // 3: tutti.rows.ReplicaBatch.changes:type_name -> tutti.wire.RowChange
-	6, // 4: tutti.rows.ReplicaBatch.witnesses:type_name -> tutti.wire.Witness
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: tutti.rows.ReplicaState.members:type_name -> tutti.wire.Members
+	6, // 4: tutti.rows.ReplicaBatch.changes:type_name -> tutti.wire.RowChange
+	7, // 5: tutti.rows.ReplicaBatch.witnesses:type_name -> tutti.wire.Witness
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_replica_proto_init() }

@@ -49,7 +49,11 @@ type ReplicaMessage struct {
 	// Brisk is a leader's word that it will send something more every 50 ms.
 	Brisk bool `protobuf:"varint,13,opt,name=brisk,proto3" json:"brisk,omitempty"`
 	// Acked comes with the acknowledgement of an entry, and is that entry's term in the sender's log, or 0 if that is not known.
-	Acked         uint64 `protobuf:"varint,15,opt,name=acked,proto3" json:"acked,omitempty"`
+	Acked uint64 `protobuf:"varint,15,opt,name=acked,proto3" json:"acked,omitempty"`
+	// Listed is how many replicas the group has in the sender's site file.
+	Listed uint64 `protobuf:"varint,16,opt,name=listed,proto3" json:"listed,omitempty"`
+	// Hears has the other replicas that a follower has heard of late.
+	Hears         []uint64 `protobuf:"varint,17,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +216,20 @@ func (x *ReplicaMessage) GetAcked() uint64 {
 	return 0
 }
 
+func (x *ReplicaMessage) GetListed() uint64 {
+	if x != nil {
+		return x.Listed
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetHears() []uint64 {
+	if x != nil {
+		return x.Hears
+	}
+	return nil
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -268,6 +286,78 @@ func (*ReplicaMessage_Alive) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Forked) isReplicaMessage_Body() {}
 
+// Members are the replicas of a group that have a vote. The others only follow its log.
+type Members struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Voters []uint64               `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// Outgoing has the earlier voters while a change is under way. A decision then needs a majority of each list.
+	Outgoing []uint64 `protobuf:"varint,2,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// Since is the entry that made the change. A group's first members have none.
+	Since *LogPosition `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	// GrownIn is the term in which a group of one gained a second voter.
+	GrownIn       uint64 `protobuf:"varint,4,opt,name=grown_in,json=grownIn,proto3" json:"grown_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Members) Reset() {
+	*x = Members{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Members) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Members) ProtoMessage() {}
+
+func (x *Members) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Members.ProtoReflect.Descriptor instead.
+func (*Members) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Members) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Members) GetOutgoing() []uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return nil
+}
+
+func (x *Members) GetSince() *LogPosition {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Members) GetGrownIn() uint64 {
+	if x != nil {
+		return x.GrownIn
+	}
+	return 0
+}
+
 // LogPosition names a log entry. Positions are ordered by term, then index.
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +369,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	mi := &file_tutti_wire_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +381,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	mi := &file_tutti_wire_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +394,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -334,7 +424,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[2]
+	mi := &file_tutti_wire_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +436,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[2]
+	mi := &file_tutti_wire_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +449,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -390,14 +480,17 @@ type RecoveryReport struct {
 	// Forgot says that the sender is known to have lost some of what it saved.
 	Forgot bool `protobuf:"varint,8,opt,name=forgot,proto3" json:"forgot,omitempty"`
 	// SavedTerm is the term on its disk.
-	SavedTerm     uint64 `protobuf:"varint,780,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	SavedTerm uint64 `protobuf:"varint,780,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	// Members are the last that the sender knows to be committed, and LatestMembers the last in its log. Empty data has neither.
+	Members       *Members `protobuf:"bytes,9,opt,name=members,proto3" json:"members,omitempty"`
+	LatestMembers *Members `protobuf:"bytes,10,opt,name=latest_members,json=latestMembers,proto3" json:"latest_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[3]
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +502,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[3]
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +515,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryReport) GetNonce() uint64 {
@@ -488,6 +581,20 @@ func (x *RecoveryReport) GetSavedTerm() uint64 {
 	return 0
 }
 
+func (x *RecoveryReport) GetMembers() *Members {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetLatestMembers() *Members {
+	if x != nil {
+		return x.LatestMembers
+	}
+	return nil
+}
+
 // Descent tells a replica's data from that of before a restore, whose log may look better.
 type Descent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +611,7 @@ type Descent struct {
 
 func (x *Descent) Reset() {
 	*x = Descent{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +623,7 @@ func (x *Descent) String() string {
 func (*Descent) ProtoMessage() {}
 
 func (x *Descent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +636,7 @@ func (x *Descent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descent.ProtoReflect.Descriptor instead.
 func (*Descent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Descent) GetRestore() uint64 {
@@ -566,7 +673,7 @@ type SnapshotFetch struct {
 
 func (x *SnapshotFetch) Reset() {
 	*x = SnapshotFetch{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +685,7 @@ func (x *SnapshotFetch) String() string {
 func (*SnapshotFetch) ProtoMessage() {}
 
 func (x *SnapshotFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +698,7 @@ func (x *SnapshotFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFetch.ProtoReflect.Descriptor instead.
 func (*SnapshotFetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotFetch) GetIndex() uint64 {
@@ -628,7 +735,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	mi := &file_tutti_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +747,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	mi := &file_tutti_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +760,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -696,7 +803,7 @@ type RowChange struct {
 
 func (x *RowChange) Reset() {
 	*x = RowChange{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[7]
+	mi := &file_tutti_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +815,7 @@ func (x *RowChange) String() string {
 func (*RowChange) ProtoMessage() {}
 
 func (x *RowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[7]
+	mi := &file_tutti_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +828,7 @@ func (x *RowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
 func (*RowChange) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowChange) GetKey() []byte {
@@ -750,7 +857,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\x8b\x04\n" +
+	"tutti.wire\"\xb9\x04\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -768,15 +875,22 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	" \x01(\x03R\twriteTime\x12\x18\n" +
 	"\acallers\x18\v \x03(\rR\acallers\x12\x14\n" +
 	"\x05brisk\x18\r \x01(\bR\x05brisk\x12\x14\n" +
-	"\x05acked\x18\x0f \x01(\x04R\x05ackedB\x06\n" +
-	"\x04body\"7\n" +
+	"\x05acked\x18\x0f \x01(\x04R\x05acked\x12\x16\n" +
+	"\x06listed\x18\x10 \x01(\x04R\x06listed\x12\x14\n" +
+	"\x05hears\x18\x11 \x03(\x04R\x05hearsB\x06\n" +
+	"\x04body\"\x87\x01\n" +
+	"\aMembers\x12\x16\n" +
+	"\x06voters\x18\x01 \x03(\x04R\x06voters\x12\x1a\n" +
+	"\boutgoing\x18\x02 \x03(\x04R\boutgoing\x12-\n" +
+	"\x05since\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x05since\x12\x19\n" +
+	"\bgrown_in\x18\x04 \x01(\x04R\agrownIn\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"E\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1e\n" +
 	"\n" +
-	"fresh_term\x18\x8c\x06 \x01(\x04R\tfreshTerm\"\xa2\x02\n" +
+	"fresh_term\x18\x8c\x06 \x01(\x04R\tfreshTerm\"\x8d\x03\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
@@ -789,7 +903,10 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"uncompared\x12\x16\n" +
 	"\x06forgot\x18\b \x01(\bR\x06forgot\x12\x1e\n" +
 	"\n" +
-	"saved_term\x18\x8c\x06 \x01(\x04R\tsavedTerm\"f\n" +
+	"saved_term\x18\x8c\x06 \x01(\x04R\tsavedTerm\x12-\n" +
+	"\amembers\x18\t \x01(\v2\x13.tutti.wire.MembersR\amembers\x12:\n" +
+	"\x0elatest_members\x18\n" +
+	" \x01(\v2\x13.tutti.wire.MembersR\rlatestMembers\"f\n" +
 	"\aDescent\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +
@@ -821,31 +938,35 @@ func file_tutti_wire_replica_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_replica_proto_rawDescData
 }
 
-var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_wire_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil), // 0: tutti.wire.ReplicaMessage
-	(*LogPosition)(nil),    // 1: tutti.wire.LogPosition
-	(*RecoveryProbe)(nil),  // 2: tutti.wire.RecoveryProbe
-	(*RecoveryReport)(nil), // 3: tutti.wire.RecoveryReport
-	(*Descent)(nil),        // 4: tutti.wire.Descent
-	(*SnapshotFetch)(nil),  // 5: tutti.wire.SnapshotFetch
-	(*SnapshotChunk)(nil),  // 6: tutti.wire.SnapshotChunk
-	(*RowChange)(nil),      // 7: tutti.wire.RowChange
+	(*Members)(nil),        // 1: tutti.wire.Members
+	(*LogPosition)(nil),    // 2: tutti.wire.LogPosition
+	(*RecoveryProbe)(nil),  // 3: tutti.wire.RecoveryProbe
+	(*RecoveryReport)(nil), // 4: tutti.wire.RecoveryReport
+	(*Descent)(nil),        // 5: tutti.wire.Descent
+	(*SnapshotFetch)(nil),  // 6: tutti.wire.SnapshotFetch
+	(*SnapshotChunk)(nil),  // 7: tutti.wire.SnapshotChunk
+	(*RowChange)(nil),      // 8: tutti.wire.RowChange
 }
 var file_tutti_wire_replica_proto_depIdxs = []int32{
-	2, // 0: tutti.wire.ReplicaMessage.probe:type_name -> tutti.wire.RecoveryProbe
-	3, // 1: tutti.wire.ReplicaMessage.report:type_name -> tutti.wire.RecoveryReport
-	5, // 2: tutti.wire.ReplicaMessage.fetch:type_name -> tutti.wire.SnapshotFetch
-	6, // 3: tutti.wire.ReplicaMessage.chunk:type_name -> tutti.wire.SnapshotChunk
-	1, // 4: tutti.wire.ReplicaMessage.least:type_name -> tutti.wire.LogPosition
-	1, // 5: tutti.wire.RecoveryReport.last:type_name -> tutti.wire.LogPosition
-	4, // 6: tutti.wire.RecoveryReport.descent:type_name -> tutti.wire.Descent
-	7, // 7: tutti.wire.SnapshotChunk.rows:type_name -> tutti.wire.RowChange
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: tutti.wire.ReplicaMessage.probe:type_name -> tutti.wire.RecoveryProbe
+	4,  // 1: tutti.wire.ReplicaMessage.report:type_name -> tutti.wire.RecoveryReport
+	6,  // 2: tutti.wire.ReplicaMessage.fetch:type_name -> tutti.wire.SnapshotFetch
+	7,  // 3: tutti.wire.ReplicaMessage.chunk:type_name -> tutti.wire.SnapshotChunk
+	2,  // 4: tutti.wire.ReplicaMessage.least:type_name -> tutti.wire.LogPosition
+	2,  // 5: tutti.wire.Members.since:type_name -> tutti.wire.LogPosition
+	2,  // 6: tutti.wire.RecoveryReport.last:type_name -> tutti.wire.LogPosition
+	5,  // 7: tutti.wire.RecoveryReport.descent:type_name -> tutti.wire.Descent
+	1,  // 8: tutti.wire.RecoveryReport.members:type_name -> tutti.wire.Members
+	1,  // 9: tutti.wire.RecoveryReport.latest_members:type_name -> tutti.wire.Members
+	8,  // 10: tutti.wire.SnapshotChunk.rows:type_name -> tutti.wire.RowChange
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_replica_proto_init() }
@@ -863,14 +984,14 @@ func file_tutti_wire_replica_proto_init() {
 		(*ReplicaMessage_Alive)(nil),
 		(*ReplicaMessage_Forked)(nil),
 	}
-	file_tutti_wire_replica_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tutti_wire_replica_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_replica_proto_rawDesc), len(file_tutti_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

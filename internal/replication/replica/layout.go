@@ -86,10 +86,10 @@ func (h *host) enrol() {
 	row := &rows.ReplicaLayouts{}
 	row.Layouts, row.Edits = config.Site.Layouts()
 	forgot := h.replica.store.WentBack()
-	if consensus.Dated(h.term) && len(config.Site.Replicas(config.Addr.Group)) > 1 {
+	if members := h.replica.store.Members(); consensus.Dated(h.term) && !members.Lone() {
 		row.Term, row.Restore = h.term, h.replica.store.Restore()
 		// A term leaps after a restore, which has moved the job numbers itself, or with most disks lost.
-		forgot = forgot || row.Restore == saved.Restore && consensus.Leapt(saved.Term, h.term)
+		forgot = forgot || row.Restore == saved.Restore && consensus.Leapt(max(saved.Term, members.GrownIn), h.term)
 	}
 	if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && forgot {
 		scheduler.SkipNumbers()

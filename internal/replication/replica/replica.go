@@ -98,8 +98,8 @@ func (r *Replica) Leads() bool { return r.node.Leads() }
 func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != nil }
 
 // Recovered reports whether this replica holds all that it did before it was
-// started. Until then, the group may have one copy fewer than it should.
-func (r *Replica) Recovered() bool { return r.node.Recovered() }
+// started, and has its vote. Until then, the group may have one copy fewer than it should.
+func (r *Replica) Recovered() bool { return r.node.Recovered() && r.node.Voting() }
 
 // Empty reports whether this replica has no data at all, as after a lost disk.
 func (r *Replica) Empty() bool { return r.store.Empty() }

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"tutti/internal/contract/wire"
 )
 
 // In a group of five, a replica can recover while another is absent. That one may hold a vote or an
@@ -24,15 +22,19 @@ func (n *Node) canSpareOne() bool { return len(n.peers) > n.majority() }
 
 // vouchedFrom reports whether a majority, without this replica, have reported sound data with some term saved.
 func (n *Node) vouchedFrom(term uint64) bool {
-	return n.mostReport(func(report *wire.RecoveryReport) bool {
-		return !report.Forgot && !report.Uncompared && report.SavedTerm >= term
-	})
+	// Among fewer voters, the three need not be a majority of those that a candidate asks.
+	agreed := n.agreedMembers()
+	return n.canSpareOne() && len(agreed.GetVoters()) == n.config.Replicas && len(n.possibleVoters()) == n.config.Replicas &&
+		agreed.Quorum(func(id uint64) bool {
+			report := n.recovery.report(id)
+			return report != nil && !report.Forgot && !report.Uncompared && report.SavedTerm >= term
+		})
 }
 
 // chooseFreshTerm does so once, when a replica has been absent for long enough.
 func (n *Node) chooseFreshTerm() {
 	r := n.recovery
-	if r.freshTerm != 0 || r.superseded || n.now().Sub(r.began) < absentWait || n.unreported() == nil || !n.vouchedFrom(1) {
+	if r.freshTerm != 0 || r.superseded || n.now().Sub(r.began) < absentWait || len(n.unreported()) == 0 || !n.vouchedFrom(1) {
 		return
 	}
 	highest, _ := n.store.Vote()

@@ -12,9 +12,11 @@ import (
 
 // An entry is a piece of an encoded batch, after a byte that says whether more
 // follows. The empty entry that opens each term discards an unfinished batch.
+// Between batches there may be an entry of wire.Members, after a byte of its own.
 const (
-	lastFragment = 0
-	moreFollows  = 1
+	lastFragment    = 0
+	moreFollows     = 1
+	changeOfMembers = 2
 )
 
 // Propose appends a batch to the log, and returns its last index. If the store's
@@ -30,11 +32,19 @@ func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
 		if more {
 			data[0] = moreFollows
 		}
-		n.leadership.backlog += len(data)
-		n.store.Fail(n.raft.Propose(data))
+		n.propose(data)
 	}
 	n.drain()
 	return n.store.Last().GetIndex()
+}
+
+func (n *Node) propose(data []byte) {
+	n.leadership.backlog += len(data)
+	n.store.Fail(n.raft.Propose(data))
+}
+
+func changesMembers(entry *raftpb.Entry) bool {
+	return len(entry.Data) > 0 && entry.Data[0] == changeOfMembers
 }
 
 // fragments is the start of a batch.
@@ -49,7 +59,7 @@ func (f *fragments) add(entry *raftpb.Entry) (*rows.ReplicaBatch, error) {
 	case !endsBatch(entry):
 		*f = append(*f, data[1:]...)
 		return nil, nil
-	case len(data) == 0:
+	case len(data) == 0 || changesMembers(entry):
 	case *f == nil:
 		encoded = data[1:]
 	default:
@@ -77,6 +87,9 @@ func (n *Node) apply(entry *raftpb.Entry) {
 		return
 	}
 	n.store.Apply(store.PositionOf(entry), batch.Changes)
+	if changesMembers(entry) {
+		n.applyMembers()
+	}
 	if n.world.Witnessing() {
 		for _, w := range batch.Witnesses {
 			n.world.Witness(w)

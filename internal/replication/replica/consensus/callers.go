@@ -58,11 +58,5 @@ func (n *Node) onlyOthersHear(group uint32) bool {
 	if int(group) < len(n.calls) && n.now().Sub(n.calls[group].last) < callTime {
 		return false
 	}
-	count := 0
-	for _, p := range n.peers {
-		if n.up(p) && !n.recovering(p) && slices.Contains(p.callers, group) {
-			count++
-		}
-	}
-	return count >= n.majority()
+	return n.quorumOf(false, func(p *peer) bool { return n.up(p) && !n.recovering(p) && slices.Contains(p.callers, group) })
 }

@@ -77,10 +77,16 @@ func (n *Node) save(m *raftpb.Message) {
 	}
 	if !raft.IsEmptySnap(m.Snapshot) {
 		at := m.Snapshot.Metadata
-		n.store.Install(&wire.LogPosition{Term: at.GetTerm(), Index: at.GetIndex()})
+		n.store.Install(&wire.LogPosition{Term: at.GetTerm(), Index: at.GetIndex()}, n.membersOf(m.Snapshot))
 		n.fragments = nil
 	}
 	n.store.Append(m.Entries)
+	for _, entry := range m.Entries {
+		if members := n.membersIn(entry); members != nil {
+			n.store.AppendMembers(members)
+		}
+	}
+	n.store.Commit(m.GetCommit())
 	n.disk.waiting = append(n.disk.waiting, m.Responses...)
 }
 

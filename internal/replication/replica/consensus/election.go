@@ -156,7 +156,7 @@ func (n *Node) elect() {
 		e.patience, e.due = 1, n.now().Add(n.graceLeft())
 	case e.patience == 1:
 		n.loseLeader()
-	case n.disk.writing || n.store.Empty() || n.abstains() || before(n.store.Last(), n.least()):
+	case n.disk.writing || n.store.Empty() || n.abstains() || before(n.store.Last(), n.least()) || n.store.Members() != n.store.CommittedMembers():
 		e.due = n.now().Add(stagger / 8)
 	default:
 		if n.raft.BasicStatus().RaftState == raft.StateCandidate {

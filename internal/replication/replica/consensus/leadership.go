@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -104,6 +105,7 @@ func (n *Node) noteRole() {
 		n.leadership = nil
 		for _, p := range n.peers {
 			p.endUpload()
+			p.silentBeats, p.goal = 0, 0
 		}
 		n.hearLeader(n.id, 0, false)
 		if len(n.peers) == 0 {
@@ -119,9 +121,16 @@ func (n *Node) noteRole() {
 // lead ticks at most once however late it is, so that a leader that was stalled
 // hears its followers before it counts them.
 func (n *Node) lead() {
-	if n.now() < n.leadership.nextBeat {
+	if !n.store.Members().Has(n.id) {
+		// It was elected before it knew of its demotion.
+		n.Resign("it has no vote")
 		return
 	}
+	if n.now() < n.leadership.nextBeat {
+		n.finishChange()
+		return
+	}
+	n.countSilences()
 	n.leadership.lonelyBeats++
 	if n.heardMajority(n.leadership.nextBeat.Add(-beat)) {
 		n.leadership.lonelyBeats = 0
@@ -144,18 +153,14 @@ func (n *Node) lead() {
 		n.Resign("only the other replicas can hear its agents or another scheduler")
 	default:
 		n.tendUploads()
+		n.finishChange()
+		n.beginChange()
 		n.raft.Tick()
 	}
 }
 
 func (n *Node) heardMajority(since core.Time) bool {
-	count := 1
-	for _, p := range n.peers {
-		if p.heard >= since {
-			count++
-		}
-	}
-	return count >= n.majority()
+	return n.quorumOf(true, func(p *peer) bool { return p.heard >= since })
 }
 
 // admitAck reports whether Raft may have a follower's answer to an append now.
@@ -202,15 +207,6 @@ func (n *Node) releaseAcks() {
 	}
 }
 
-// forgetProgress is for a follower that lacks what it once acknowledged. The
-// library never lowers its record of that, except for a new member. Nothing is
-// logged, and the moment without the follower is safe: in a group of odd size,
-// the rest need as many votes as the whole.
-func (n *Node) forgetProgress(id uint64) {
-	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
-	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
-}
-
 func (n *Node) progress(id uint64) (found tracker.Progress) {
 	n.raft.WithProgress(func(each uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if each == id {
@@ -225,19 +221,8 @@ func (n *Node) up(p *peer) bool { return n.now().Sub(p.heard) < silence }
 // replaceable reports whether the other replicas include a majority that are up
 // and recovered, with disks that write within the given time. A majority of the group must have room.
 func (n *Node) replaceable(within time.Duration) bool {
-	count, roomy := 0, 1
-	if n.disk.full {
-		roomy = 0
-	}
-	for _, p := range n.peers {
-		if !n.up(p) || n.recovering(p) || p.writeTime >= within {
-			continue
-		}
-		if count++; !p.full {
-			roomy++
-		}
-	}
-	return min(count, roomy) >= n.majority()
+	fit := func(p *peer) bool { return n.up(p) && !n.recovering(p) && p.writeTime < within }
+	return n.quorumOf(false, fit) && n.quorumOf(!n.disk.full, func(p *peer) bool { return fit(p) && !p.full })
 }
 
 func (n *Node) recovering(p *peer) bool { return n.now().Sub(p.probed) < 5*probeInterval }
@@ -245,14 +230,8 @@ func (n *Node) recovering(p *peer) bool { return n.now().Sub(p.probed) < 5*probe
 // OutOfSpace reports whether the leader should take on no new work, because its
 // own disk is nearly full, or so many others are that it could soon lose them.
 func (n *Node) OutOfSpace() bool {
-	roomy, full := 1, false
-	for _, p := range n.peers {
-		full = full || p.full
-		if n.up(p) && !p.full {
-			roomy++
-		}
-	}
-	return n.disk.full || full && roomy < n.majority()
+	full := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.full })
+	return n.disk.full || full && !n.quorumOf(true, func(p *peer) bool { return n.up(p) && !p.full })
 }
 
 // Warnings describes the replicas that need an operator's eye, on the leader.
@@ -270,6 +249,8 @@ func (n *Node) Warnings(group string) (warnings []string) {
 			warn(p.id, fmt.Sprintf("is down or cut off: silent for %s", quiet.Truncate(time.Second)))
 		case n.recovering(p):
 			warn(p.id, "is recovering after a restart")
+		case !n.store.Members().Has(p.id):
+			warn(p.id, "has no vote until it has caught up")
 		}
 		if p.full {
 			warn(p.id, full)

@@ -82,6 +82,12 @@ type peer struct {
 	full      bool
 	writeTime time.Duration
 	callers   []uint32
+	// listed and hears are as in its last message.
+	listed uint64
+	hears  []uint64
+	// A leader counts its silentBeats, and takes it to have caught up once it has the entry at goal.
+	silentBeats int
+	goal        uint64
 	// pulseDue is when a leader that has called itself brisk owes it a message.
 	pulseDue core.Time
 	// nextProbe is when its answer to a heartbeat may next draw an append.
@@ -131,7 +137,16 @@ func (n *Node) startRaft() {
 
 func (n *Node) now() core.Time { return n.world.Mono() }
 
+// majority is that of the site file's replicas, whether or not they have a vote.
 func (n *Node) majority() int { return n.config.Replicas/2 + 1 }
+
+// quorumOf reports whether the others that pass a test can decide, with this replica or without.
+func (n *Node) quorumOf(withSelf bool, test func(*peer) bool) bool {
+	return n.store.Members().Quorum(func(id uint64) bool {
+		p := n.peer(id)
+		return id == n.id && withSelf || p != nil && test(p)
+	})
+}
 
 func (n *Node) peer(id uint64) *peer {
 	for _, p := range n.peers {
@@ -164,7 +179,7 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 		n.lapses.note(n.now(), quiet)
 	}
 	p.regular, p.heard, p.full, p.writeTime = false, n.now(), msg.Full, time.Duration(msg.WriteTime)
-	p.callers = msg.Callers
+	p.callers, p.listed, p.hears = msg.Callers, msg.Listed, msg.Hears
 	switch body := msg.Body.(type) {
 	case *wire.ReplicaMessage_Probe:
 		n.answerProbe(p, body.Probe)
@@ -249,16 +264,17 @@ func (n *Node) follows(leader, term uint64) bool {
 
 // send is silent once the disk has failed, because msg may hold a bad read.
 func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
-	if n.store.Err() != nil {
+	p := n.peer(to)
+	if p == nil || n.store.Err() != nil {
 		return
 	}
-	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
+	msg.Full, msg.WriteTime, msg.Listed = n.disk.full, int64(n.writeTime()), uint64(n.config.Replicas)
 	if n.leadership != nil {
 		msg.Stall, msg.Brisk = int64(n.leadership.stall), n.leadership.stall == 0 && n.now() < n.leadership.tempo.briskUntil
 	} else {
-		msg.Callers = n.callers()
+		msg.Callers, msg.Hears = n.callers(), n.othersHeard(to)
 	}
-	if p := n.peer(to); msg.Brisk {
+	if msg.Brisk {
 		p.pulseDue = n.now().Add(Pulse)
 	} else if msg.GetRaft() != nil {
 		p.pulseDue = core.Never

@@ -28,7 +28,7 @@ const (
 // old. It may have forgotten two things that others rely on:
 //
 //  1. A vote. The candidate saved that term before it asked. So the replica stays
-//     out of Raft until every other has reported, takes the highest term, and
+//     out of Raft until every other voter has reported, takes the highest term, and
 //     treats its vote in that term as spent.
 //  2. An entry that it acknowledged. The leader that commits an entry has it on
 //     its own disk, and had it before the acknowledgement; if this replica was
@@ -36,7 +36,7 @@ const (
 //     entry. Until its own log is as good, the replica does not campaign, and its
 //     vote counts only for a candidate whose log is.
 //
-// A group of five can do without one report: see absent.go.
+// awaited.go says who the voters are. A group of five can do without one report: see absent.go.
 //
 // Any report made since the start will do. A shorter log replaces a longer at once, since a leader
 // may report entries that it then loses in a crash. A longer one waits for a few of this disk's writes,
@@ -88,23 +88,7 @@ func (n *Node) forgot() bool { return n.store.Empty() || n.store.WentBack() }
 
 // abstains reports whether this replica keeps out of elections. A majority that had forgotten would lose jobs in silence.
 func (n *Node) abstains() bool {
-	return !n.config.TrustDisk && (n.store.WentBack() || n.store.Empty() && !n.store.Inherited())
-}
-
-// mostRemember reports whether a majority have reported whole data, so that the best log has every committed entry.
-// That log may still be this replica's, and then no other could be elected.
-func (n *Node) mostRemember() bool {
-	return n.mostReport(func(report *wire.RecoveryReport) bool { return !report.Forgot })
-}
-
-func (n *Node) mostReport(test func(*wire.RecoveryReport) bool) bool {
-	count := 0
-	for _, report := range n.recovery.reports {
-		if report != nil && test(report) {
-			count++
-		}
-	}
-	return count >= n.majority()
+	return !n.config.TrustDisk && (n.store.WentBack() || n.store.Empty() && !n.store.Inherited() && !n.othersRemember())
 }
 
 // Recovered reports whether recovery is over.
@@ -112,15 +96,10 @@ func (n *Node) Recovered() bool { return n.recovery == nil }
 
 // least returns the position that a log must reach to deserve this replica's vote.
 func (n *Node) least() *wire.LogPosition {
-	least := n.store.Last()
-	if n.recovery != nil {
-		for _, report := range n.recovery.reports {
-			if before(least, report.GetLast()) {
-				least = report.Last
-			}
-		}
+	if n.recovery != nil && before(n.store.Last(), n.recovery.floor()) {
+		return n.recovery.floor()
 	}
-	return least
+	return n.store.Last()
 }
 
 // recover returns when it is next due.
@@ -134,7 +113,7 @@ func (n *Node) recover() core.Time {
 	} else if n.raft == nil {
 		n.chooseFreshTerm()
 	}
-	if n.raft != nil && n.store.WentBack() && n.mostRemember() {
+	if n.raft != nil && n.store.WentBack() && n.othersRemember() {
 		n.store.Rejoin()
 	}
 	if n.raft != nil && n.caughtUp() {
@@ -161,9 +140,10 @@ func (n *Node) heardEnough() bool {
 	if n.store.Uncompared() && !n.config.TrustDisk {
 		return false
 	}
-	r, missing := n.recovery, len(n.unreported())
-	trusted := n.config.TrustDisk && n.config.Replicas-missing >= n.majority() && !n.awaitsSurvivors()
-	return (missing == 0 || trusted || r.freshTerm != 0 && n.vouchedFrom(r.freshTerm)) && !r.superseded
+	r := n.recovery
+	heard := func(id uint64) bool { return id == n.id || r.report(id) != nil }
+	trusted := n.config.TrustDisk && n.agreedMembers().Quorum(heard) && !n.awaitsSurvivors()
+	return (len(n.unreported()) == 0 || trusted || r.freshTerm != 0 && n.vouchedFrom(r.freshTerm)) && !r.superseded
 }
 
 func (n *Node) awaitsSurvivors() bool {
@@ -173,21 +153,7 @@ func (n *Node) awaitsSurvivors() bool {
 
 // caughtUp reports whether the disk again has all that another's recovery could need.
 func (n *Node) caughtUp() bool {
-	for _, report := range n.recovery.reports {
-		if before(n.store.SavedLast(), report.GetLast()) {
-			return false
-		}
-	}
-	return n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term && !n.store.WentBack()
-}
-
-func (n *Node) unreported() (ids []uint64) {
-	for _, p := range n.peers {
-		if n.recovery.reports[p.id] == nil {
-			ids = append(ids, p.id)
-		}
-	}
-	return ids
+	return !before(n.store.SavedLast(), n.recovery.floor()) && n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term && !n.store.WentBack()
 }
 
 // join starts Raft in the highest reported term.
@@ -224,7 +190,7 @@ func (n *Node) join() {
 // The date is ahead of those, and if it is not then only their sessions have to wait.
 func (n *Node) termFloor() uint64 {
 	restored := n.store.Restore() != 0 && n.store.Last().GetTerm() == 1
-	if !restored && len(n.peers) > 0 && (!n.config.TrustDisk || !n.forgot()) {
+	if !restored && (!n.alone() || n.store.Empty()) && (!n.config.TrustDisk || !n.forgot()) {
 		return 0
 	}
 	return uint64(max(0, n.world.Wall().Seconds())) * termsPerSecond
@@ -247,6 +213,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
 		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil, Descent: n.descent(),
 		Digests: n.digests, Uncompared: n.store.Uncompared(), Forgot: n.forgot(), SavedTerm: n.store.SavedTerm(),
+		Members: n.store.CommittedMembers(), LatestMembers: n.store.LatestMembers(),
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()
@@ -293,11 +260,11 @@ func (n *Node) complain() {
 	case n.raft == nil && n.awaitsSurvivors():
 		log.Warn("this replica will soon go on without those that have not answered, and jobs that only they have will be lost",
 			"missing", n.unreported(), "wait", survivorsWait)
-	case n.raft == nil && n.store.Uncompared() && n.unreported() == nil:
+	case n.raft == nil && n.store.Uncompared() && len(n.unreported()) == 0:
 		log.Error("no other replica has had the rows that this one has, so its data or theirs may be damaged. " +
 			"To go on from this one's, empty the others' data folders, start them with --trust-disk, and " + trust)
 	case n.raft == nil:
-		log.Warn("this replica cannot tell whether its disk is old until every other replica answers. "+
+		log.Warn("this replica cannot tell whether its disk is old until every other replica that has a vote answers. "+
 			"Start the missing ones, on an empty disk if need be. If you cannot, and this disk was "+
 			"never replaced or restored, "+trust, "missing", n.unreported())
 	case n.store.WentBack():

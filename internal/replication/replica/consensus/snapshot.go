@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -59,10 +60,10 @@ type download struct {
 func (d *download) index() uint64 { return d.offer.Snapshot.GetMetadata().GetIndex() }
 
 func (n *Node) startUpload(offer *raftpb.Message) {
-	if n.leadership == nil || offer.GetTerm() != n.leadership.term {
+	p := n.peer(offer.GetTo())
+	if p == nil || n.leadership == nil || offer.GetTerm() != n.leadership.term {
 		return
 	}
-	p := n.peer(offer.GetTo())
 	p.endUpload()
 	p.upload = &upload{view: n.store.View(), offer: offer, active: n.now()}
 	offer.Snapshot = p.upload.view.Snapshot()
@@ -140,7 +141,14 @@ func (n *Node) sendChunk(p *peer, u *upload) {
 	})
 }
 
+func (n *Node) membersOf(snapshot *raftpb.Snapshot) *wire.Members {
+	members := &wire.Members{}
+	n.store.Fail(proto.Unmarshal(snapshot.Data, members))
+	return members
+}
+
 func (n *Node) takeOffer(offer *raftpb.Message) {
+	offer.Snapshot.Metadata.ConfState = n.store.ConfState(n.membersOf(offer.Snapshot))
 	d := &download{offer: offer, due: n.now()}
 	switch old := n.download; {
 	case !n.follows(offer.GetFrom(), offer.GetTerm()):

@@ -42,7 +42,7 @@ func TestTheRowsOnDiskAreAlwaysThoseOfTheirPosition(t *testing.T) {
 		add(s, 1, index, nil)
 		s.Apply(at, changes)
 		if index%41 == 0 {
-			s.Install(at)
+			s.Install(at, founders(3))
 			clear(now)
 		}
 		hurried := index%7 == 0

@@ -57,7 +57,7 @@ func TestAPowerCutAtAnyStepOfASnapshotLeavesTheOldRowsOrTheNew(t *testing.T) {
 	s.Stage(snapshot(9)[:count/2])
 	err = s.TakeWrite().Commit()
 	s.Stage(snapshot(9)[count/2:])
-	s.Install(&wire.LogPosition{Term: 2, Index: 9})
+	s.Install(&wire.LogPosition{Term: 2, Index: 9}, founders(3))
 	if err := errors.Join(err, s.TakeWrite().Commit(), s.Close()); err != nil || s.state.Tabled != 3 {
 		t.Fatalf("%d writes made tables: %v", s.state.Tabled, err)
 	}

@@ -40,7 +40,7 @@ func (s *Store) KeepCopy(name string) string {
 // inherited if that is asked for.
 func (s *Store) Forget(inherited bool) {
 	s.Unstage()
-	s.Install(&wire.LogPosition{})
+	s.Install(&wire.LogPosition{}, nil)
 	s.SetVote(0, 0)
 	s.Compared()
 	s.state.Restore, s.state.Inherited, s.state.WentBack = 0, inherited, false

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 )
 
 // Format is the version of the stored data that this program writes, and the
@@ -33,15 +34,19 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 			return fmt.Errorf("%s %s", s.dir, problem)
 		}
 	}
-	if proto.Equal(have, want) {
+	unlisted := !s.Empty() && len(s.state.Members) == 0
+	if proto.Equal(have, want) && !unlisted {
 		return nil
 	}
 	batch, unchained := s.db.NewBatch(), found && s.writes == 0
 	s.setMessage(batch, identityKey, want)
 	if found && have.Format < markedFormat && !s.Empty() {
-		s.state.Inherited, s.state.Uncompared = true, unchained && s.replicas > 1
-		s.setMessage(batch, stateKey, s.state)
+		s.state.Inherited, s.state.Uncompared = true, unchained && have.Replicas > 1
 	}
+	if unlisted {
+		s.state.Members = []*wire.Members{founders(have.Replicas)}
+	}
+	s.setMessage(batch, stateKey, s.state)
 	s.link(batch)
 	if err := s.commit(batch); err != nil || !unchained {
 		return err

@@ -63,6 +63,7 @@ func (s *Store) Append(entries []*raftpb.Entry) {
 	if first := entries[0].GetIndex(); first <= s.state.Last.GetIndex() {
 		s.state.LastOffset = s.entry(first - 1).offset
 		s.recent.truncate(first)
+		s.state.Members = s.state.Members[:changesUpTo(s.state, first-1)]
 		s.dropEntries(first, math.MaxUint64)
 	}
 	for _, e := range entries {
@@ -138,15 +139,7 @@ func (s *Store) entry(index uint64) entry {
 
 // InitialState implements raft.Storage.
 func (s *Store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.Applied())}, s.members(), nil
-}
-
-func (s *Store) members() *raftpb.ConfState {
-	members := &raftpb.ConfState{}
-	for id := range s.replicas {
-		members.Voters = append(members.Voters, uint64(id+1))
-	}
-	return members
+	return &raftpb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.committed())}, s.ConfState(s.Members()), nil
 }
 
 // Entries implements raft.Storage.
@@ -188,10 +181,8 @@ func (s *Store) LastIndex() (uint64, error) { return s.state.Last.GetIndex(), ni
 
 // Snapshot implements raft.Storage. It names a position and holds no rows,
 // which are read from a View.
-func (s *Store) Snapshot() (*raftpb.Snapshot, error) { return s.snapshotAt(s.state.Dropped), nil }
+func (s *Store) Snapshot() (*raftpb.Snapshot, error) { return snapshotAt(s.state.Dropped), nil }
 
-func (s *Store) snapshotAt(at *wire.LogPosition) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: s.members(), Index: new(at.GetIndex()), Term: new(at.GetTerm()),
-	}}
+func snapshotAt(at *wire.LogPosition) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(at.GetIndex()), Term: new(at.GetTerm())}}
 }

@@ -73,8 +73,12 @@ func (s *Store) Unstage() {
 
 // Install replaces the rows with the staged ones, and the log with an empty one
 // that ends at their position. It takes effect in one write, however many rows
-// there are.
-func (s *Store) Install(at *wire.LogPosition) {
+// there are. The members are those at that position, or nil for an empty log.
+func (s *Store) Install(at *wire.LogPosition, members *wire.Members) {
+	s.state.Members, s.state.Committed = nil, 0
+	if members != nil {
+		s.state.Members = []*wire.Members{members}
+	}
 	s.state.Shelf ^= 1
 	s.Unstage()
 	s.dropEntries(0, math.MaxUint64)

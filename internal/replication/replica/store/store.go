@@ -97,7 +97,7 @@ func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, restore uin
 	}
 	s.SetVote(1, 0)
 	s.SetRestore(restore)
-	s.Install(&wire.LogPosition{Term: 1, Index: 1})
+	s.Install(&wire.LogPosition{Term: 1, Index: 1}, founders(identity.Replicas))
 	return errors.Join(s.TakeWrite().Commit(), s.Close())
 }
 

@@ -142,7 +142,7 @@ func TestASnapshotTakesEffectWholeOrNotAtAll(t *testing.T) {
 		t.Errorf("before Install, the rows are %q", got)
 	}
 	s.Stage([]*wire.RowChange{{Key: []byte("c")}})
-	s.Install(&wire.LogPosition{Term: 2, Index: 9})
+	s.Install(&wire.LogPosition{Term: 2, Index: 9}, founders(3))
 	mustSave(t, s)
 	if s = open(t, fs.CrashClone(vfs.CrashCloneCfg{})); keys(t, s) != "bc" || s.Applied() != 9 {
 		t.Errorf("after Install, the rows are %q at %d", keys(t, s), s.Applied())

@@ -40,7 +40,7 @@ func TestOnlyTheLastOfSeveralLargeSnapshotsIsInstalledAndItsLossIsNoticed(t *tes
 	s.Stage(last[:count/4])
 	sure(s.TakeWrite().Commit())
 	s.Stage(last[count/4:])
-	s.Install(&wire.LogPosition{Term: 2, Index: 9})
+	s.Install(&wire.LogPosition{Term: 2, Index: 9}, founders(3))
 	s.Unstage()
 	sure(s.TakeWrite().Commit())
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})

@@ -68,7 +68,7 @@ func (w *Write) count() error {
 	s := w.store
 	return s.use(func() error {
 		_, err := s.tally.WriteAt(w.tally, 0)
-		if err == nil && (s.replicas == 1 || !s.tallySynced) {
+		if err == nil && (membersAt(w.state, w.state.Applied.GetIndex()).Lone() || !s.tallySynced) {
 			s.tallySynced, err = true, s.tally.SyncData()
 		}
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -43,8 +44,14 @@ func (s *Store) View() *View {
 // Index returns the last entry that the view reflects.
 func (v *View) Index() uint64 { return v.state.Applied.GetIndex() }
 
-// Snapshot describes the view to Raft.
-func (v *View) Snapshot() *raftpb.Snapshot { return v.store.snapshotAt(v.state.Applied) }
+// Snapshot describes the view to Raft. Its data is the members.
+func (v *View) Snapshot() *raftpb.Snapshot {
+	snapshot := snapshotAt(v.state.Applied)
+	var err error
+	snapshot.Data, err = proto.Marshal(membersAt(v.state, v.Index()))
+	v.store.Fail(err)
+	return snapshot
+}
 
 // Read returns about maxBytes of the rows whose keys follow after, in order, and
 // whether they are the last. It may run on any goroutine.
