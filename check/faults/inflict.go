@@ -13,10 +13,15 @@ import (
 
 // inflict makes a fault, undoes it after some seconds or when ctx ends, and logs it.
 func (s *Site) inflict(ctx context.Context, fault record.Fault, seconds float64) {
+	s.during(fault, func() { record.Sleep(ctx, seconds) })
+}
+
+// during makes a fault that lasts as long as a function runs.
+func (s *Site) during(fault record.Fault, meanwhile func()) {
 	fault.From = record.Now()
 	undo := s.begin(&fault)
 	done := record.Now()
-	record.Sleep(ctx, seconds)
+	meanwhile()
 	undoing := record.Now()
 	undo()
 	fault.To = record.Now()

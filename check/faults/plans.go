@@ -41,6 +41,11 @@ var Plans = map[string]Plan{
 		s.powerCut(ctx, rand.New(rand.NewPCG(seed, 0)))
 	},
 
+	// In each group one replica stays away while the other two fail in turn.
+	"demoted": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.lanes(ctx, seed, seconds-10, (*lane).outliveReplica)
+	},
+
 	// Pieces are made to start alone. This is no part of "any", where so many failing agents would excuse too much.
 	"lone": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
 		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica, (*lane).splitDuets)
@@ -103,6 +108,11 @@ func (s *Site) lanes(ctx context.Context, seed uint64, seconds float64, steps ..
 		})
 	}
 	all.Wait()
+}
+
+// fork returns a lane that can run beside this one.
+func (l *lane) fork() *lane {
+	return &lane{Site: l.Site, ctx: l.ctx, dice: rand.New(rand.NewPCG(l.dice.Uint64(), 0))}
 }
 
 func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }

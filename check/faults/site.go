@@ -151,10 +151,12 @@ func (s *Site) writeView(ctx context.Context, path, viewer string, size record.S
 }
 
 // awaitReady waits until the groups' replicas have caught up, which they must do by themselves.
-func (s *Site) awaitReady(groups ...string) {
+func (s *Site) awaitReady(groups ...string) { s.awaitReplicas(replicas(groups...)...) }
+
+func (s *Site) awaitReplicas(names ...string) {
 	ctx, cancel := context.WithTimeout(context.Background(), record.Duration(30))
 	defer cancel()
-	for _, replica := range replicas(groups...) {
+	for _, replica := range names {
 		for !s.ready(ctx, replica) {
 			if !record.Sleep(ctx, 0.05) {
 				s.fail(fmt.Errorf("%s was not ready by %.2f", replica, record.Now()))

@@ -74,6 +74,8 @@ type run struct {
 	roughness float64
 	// meddled is how much longer the jobs may need, for what their owners have done as their scripts exited.
 	meddled float64
+	// failure is the first that was found while the faults went on.
+	failure error
 }
 
 // Run plays one seed. Log may be nil, and changes nothing.
@@ -116,7 +118,7 @@ func (r *run) result(log io.Writer) Result {
 	result.Record, result.Err = play(seed, log)
 	if result.Record != nil {
 		result.Audit = audit.Check(result.Record)
-		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(*result.Record))
+		result.Err = errors.Join(result.Audit.Err(), result.Err, r.failure, r.checkAppointments(*result.Record))
 	}
 	return result
 }
@@ -202,7 +204,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 }
 
 func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
-	r.roughness = r.Float64()
+	if r.roughness = r.Float64(); seed&memberSeeds != 0 {
+		r.roughness = 1
+	}
 	draw := func() *trace.Trace {
 		t := r.drawTrace()
 		if seed&gatedSeeds != 0 {

@@ -50,6 +50,8 @@ func (r *run) planFaults(seed uint64) {
 		r.planUnsaved(dice{rand.New(rand.NewPCG(seed, 7))})
 	}
 	switch {
+	case seed&memberSeeds != 0:
+		r.planAbsence(dice{rand.New(rand.NewPCG(seed, 31))})
 	case r.roughness < calm, r.roughness < oneLoss && unsaved:
 	case r.roughness < oneLoss:
 		r.aim(sim.Steps, r.loseOneScheduler)

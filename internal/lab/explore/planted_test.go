@@ -21,7 +21,7 @@ var bugs = []bug{
 	{"answers before the commit", "replication/replica/outputs.go", "replies.seal(h.writes.index, ticket)", "replies.seal(0, ticket)"},
 	{"orders before the commit", "replication/replica/outputs.go", "sends.seal(h.writes.index, 0)", "sends.seal(0, 0)"},
 	{"stale read", "replication/replica/outputs.go", "ticket = h.replica.node.Confirm()", "ticket = 0"},
-	{"old disk is trusted", "replication/replica/consensus/recovery.go", "if before(least, report.GetLast()) {", "if false {"},
+	{"old disk is trusted", "replication/replica/consensus/recovery.go", "if n.recovery != nil && before(n.store.Last(), n.recovery.floor()) {", "if false {"},
 	{"go without a deadline", "scheduling/agent/share.go", "case now > core.Time(s.order.Window.Closes):", "case false:"},
 	{"lease never ends", "scheduling/agent/terms.go", "case order.Lease != 0 && lease < started+", "case false && lease < started+"},
 	{"whole lease at once", "scheduling/parent/lease.go", "if r.env.Faultless() ||", "if true ||"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/agent"
 )
 
@@ -140,8 +141,11 @@ func (s *Sim) draw(least, most time.Duration) time.Duration {
 
 // Whole reports whether each of a group's replicas is up and holds all that it
 // ever acknowledged, so that the group can afford a bad disk.
-func (s *Sim) Whole(group int) bool {
-	return !slices.ContainsFunc(s.full.replicas[group], func(p *process) bool {
+func (s *Sim) Whole(group int) bool { return s.Recovered(s.Pick(group, trace.AllReplicas)...) }
+
+// Recovered reports whether that is so of some replicas.
+func (s *Sim) Recovered(replicas ...core.Addr) bool {
+	return !slices.ContainsFunc(s.full.processesAt(replicas), func(p *process) bool {
 		return p.life == nil || !p.life.replica.Recovered()
 	})
 }

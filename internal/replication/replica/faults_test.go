@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 )
 
 var (
@@ -40,6 +41,8 @@ type chaos struct {
 	over    bool
 	backups map[*machine]*vfs.MemFS
 	spoiled *machine
+	// calmUntil holds off faults.
+	calmUntil core.Time
 }
 
 // runFaults returns a digest of the run.
@@ -114,6 +117,9 @@ func (c *chaos) request() {
 }
 
 func (c *chaos) fault() {
+	if c.now < c.calmUntil {
+		return
+	}
 	m := pick(c.group, c.replicas()...)
 	if leader := c.leader(); leader != nil && c.random.IntN(3) == 0 {
 		m = leader

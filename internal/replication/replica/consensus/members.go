@@ -29,10 +29,10 @@ func (n *Node) Voting() bool {
 	return members == n.store.Members() && !members.Changing() && members.Has(n.id)
 }
 
-// othersHeard lists the replicas that this one hears, but for one.
+// othersHeard lists the replicas that this one hears, but for one. One that has no leader campaigns more than once a second.
 func (n *Node) othersHeard(but uint64) (ids []uint64) {
 	for _, p := range n.peers {
-		if p.id != but && n.up(p) {
+		if p.id != but && n.now().Sub(p.heard) < time.Second {
 			ids = append(ids, p.id)
 		}
 	}
