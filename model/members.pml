@@ -13,7 +13,7 @@
 
 /* With PROMOTION the search begins after a demotion, and otherwise before it. */
 #ifdef PROMOTION
-#define ENTRIES 4
+#define ENTRIES 5
 #else
 #define ENTRIES 3
 #endif
@@ -24,18 +24,19 @@
 #define TERM(entry) ((entry) / 2)
 #define KIND(entry) ((entry) % 2)
 
-/* The members, by how many changes there have been. A demotion takes two: it enters a joint configuration, and leaves it. */
+/* The members, by how many changes there have been. A demotion takes two: it enters a joint configuration, and leaves it. So does a promotion. */
 #define JOINT   1
 #define DEMOTED 2
-#define PROMOTED 3
+#define PROMOTED 4
 
 #define FOLLOWER   0
 #define CANDIDATE  1
 #define LEADER     2
 #define RECOVERING 3
 
-/* Answers has the votes of a candidate, or the reports of a replica that recovers, in bits. */
-typedef Replica { byte term, role, answers, length, commit, log[ENTRIES], match[3]; bit voted }
+/* Answers has the votes of a candidate, or the reports of a replica that recovers, in bits. Agreed and latest are the
+ * most changes that any of those reports knows to be committed, and has in its log. */
+typedef Replica { byte term, role, answers, agreed, latest, length, commit, log[ENTRIES], match[3]; bit voted }
 Replica r[3];
 
 /* What has been committed, the term in which each entry first was, and the terms that have had a leader. */
@@ -46,7 +47,7 @@ bit rolledBack;
 #define HAS(set, i) (((set) >> (i)) & 1)
 #define SIZE(set)   (HAS(set, 0) + HAS(set, 1) + HAS(set, 2))
 #define CHANGES(i, n, upTo) ((n) < (upTo) && KIND(r[i].log[(n) % ENTRIES]) == CHANGE)
-#define STAGE(i, upTo) (CHANGES(i, 0, upTo) + CHANGES(i, 1, upTo) + CHANGES(i, 2, upTo) + CHANGES(i, 3, upTo))
+#define STAGE(i, upTo) (CHANGES(i, 0, upTo) + CHANGES(i, 1, upTo) + CHANGES(i, 2, upTo) + CHANGES(i, 3, upTo) + CHANGES(i, 4, upTo))
 #define APPLIED(i) STAGE(i, r[i].commit)
 #define LATEST(i)  STAGE(i, r[i].length)
 #define MOST(i, set) (APPLIED(i) % PROMOTED == 0 -> SIZE(set) > 1 : ((set) | 1 << MEMBER) == ALL)
@@ -55,17 +56,23 @@ bit rolledBack;
 #define HOLDERS(i, n) (1 << (i) | (r[i].match[0] >= (n)) | (r[i].match[1] >= (n)) << 1 | (r[i].match[2] >= (n)) << 2)
 
 /*
- * Recovery does without a replica only if the best log that it has seen has left the joint configuration, for certain,
- * and has no change after that. Both others had then applied the first change, and count on no word of that replica.
+ * Recovery does without a replica only if some log that it has heard of has left the joint configuration, for certain,
+ * and none has a change after that. Both others had then applied the first change, and count on no word of that replica.
  */
 #ifdef BUG_DEMOTION_IN_ONE_STEP
-#define EXCUSED(i) (APPLIED(i) >= JOINT && LATEST(i) <= DEMOTED)
+#define EXCUSED(i) (r[i].agreed >= JOINT && r[i].latest <= DEMOTED)
 #elif defined(BUG_DEMOTION_NEED_NOT_BE_COMMITTED)
-#define EXCUSED(i) (LATEST(i) == DEMOTED)
+#define EXCUSED(i) (r[i].latest == DEMOTED)
 #elif defined(BUG_PROMOTION_MUST_BE_COMMITTED)
-#define EXCUSED(i) (APPLIED(i) == DEMOTED)
+#define EXCUSED(i) (r[i].agreed == DEMOTED)
 #else
-#define EXCUSED(i) (APPLIED(i) == DEMOTED && LATEST(i) == DEMOTED)
+#define EXCUSED(i) (r[i].agreed == DEMOTED && r[i].latest == DEMOTED)
+#endif
+/* A replica that cannot campaign sets no floor for the others, or its longer log could stop every election. */
+#ifdef BUG_ONLY_OLD_VOTERS_SET_A_FLOOR
+#define SETS_FLOOR(j) (j != MEMBER || APPLIED(j) == 0 || APPLIED(j) == PROMOTED)
+#else
+#define SETS_FLOOR(j) MAY_CAMPAIGN(j)
 #endif
 #ifdef BUG_ANY_ONE_REPORT
 #define HEARD_ENOUGH(i) (SIZE(r[i].answers) > 1)
@@ -77,7 +84,7 @@ hidden byte n;
 
 inline become(i, newRole) {
 	r[i].role = newRole; r[i].answers = (newRole == CANDIDATE || newRole == RECOVERING -> 1 << i : 0);
-	r[i].match[0] = 0; r[i].match[1] = 0; r[i].match[2] = 0
+	r[i].agreed = 0; r[i].latest = 0; r[i].match[0] = 0; r[i].match[1] = 0; r[i].match[2] = 0
 }
 
 inline hearTerm(i, j) {
@@ -121,6 +128,11 @@ inline commitUpTo(i, k) {
 
 #define MAY_COMMIT(i, k) (r[i].commit < k && k <= r[i].length && TERM(r[i].log[k - 1]) == r[i].term && MOST(i, HOLDERS(i, k)))
 
+inline noteMembers(i, j) {
+	r[i].agreed = (APPLIED(j) > r[i].agreed -> APPLIED(j) : r[i].agreed);
+	r[i].latest = (LATEST(j) > r[i].latest -> LATEST(j) : r[i].latest)
+}
+
 inline alone(i) {
 	if
 	:: atomic { r[i].role < LEADER && r[i].term < TERMS && MAY_CAMPAIGN(i) -> d_step { r[i].term++; r[i].voted = 1; become(i, CANDIDATE) } }
@@ -133,6 +145,9 @@ inline alone(i) {
 	:: d_step { r[i].role == LEADER && MAY_COMMIT(i, 1) -> commitUpTo(i, 1) }
 	:: d_step { r[i].role == LEADER && MAY_COMMIT(i, 2) -> commitUpTo(i, 2) }
 	:: d_step { r[i].role == LEADER && MAY_COMMIT(i, 3) -> commitUpTo(i, 3) }
+#ifdef PROMOTION
+	:: d_step { r[i].role == LEADER && MAY_COMMIT(i, 4) -> commitUpTo(i, 4) }
+#endif
 	:: d_step { r[i].role == LEADER && MAY_COMMIT(i, ENTRIES) -> commitUpTo(i, ENTRIES) }
 	:: atomic { !rolledBack ->
 		rolledBack = 1; become(i, RECOVERING); r[i].term = 0;
@@ -141,7 +156,7 @@ inline alone(i) {
 		:: break
 		od;
 		r[i].commit = (r[i].commit < r[i].length -> r[i].commit : r[i].length);
-		r[i].term = POSITION(i) / 8 }
+		r[i].term = POSITION(i) / 8; noteMembers(i, i) }
 	:: d_step { r[i].role == RECOVERING && HEARD_ENOUGH(i) -> r[i].voted = 1; become(i, FOLLOWER) }
 	fi
 }
@@ -163,8 +178,9 @@ inline calls(i, j) {
 	:: d_step { r[i].role == RECOVERING && !HAS(r[i].answers, j) ->
 		r[i].answers = r[i].answers | 1 << j;
 		r[i].term = (r[j].term > r[i].term -> r[j].term : r[i].term);
+		noteMembers(i, j);
 		if
-		:: POSITION(j) > POSITION(i) -> copyLog(i, j, r[j].length)
+		:: SETS_FLOOR(j) && POSITION(j) > POSITION(i) -> copyLog(i, j, r[j].length)
 		:: else
 		fi;
 		learnCommit(i, j) }
