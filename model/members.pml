@@ -63,8 +63,6 @@ bit rolledBack;
 #define EXCUSED(i) (r[i].agreed >= JOINT && r[i].latest <= DEMOTED)
 #elif defined(BUG_DEMOTION_NEED_NOT_BE_COMMITTED)
 #define EXCUSED(i) (r[i].latest == DEMOTED)
-#elif defined(BUG_PROMOTION_MUST_BE_COMMITTED)
-#define EXCUSED(i) (r[i].agreed == DEMOTED)
 #else
 #define EXCUSED(i) (r[i].agreed == DEMOTED && r[i].latest == DEMOTED)
 #endif

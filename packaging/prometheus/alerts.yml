@@ -23,6 +23,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "The replica at {{ $labels.instance }} is out, so one more failure may stop its scheduler." }
+      - alert: TuttiHasLostMembers
+        expr: max by (scheduler) (tutti_raft_lost_members) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.scheduler }} has gone on without some of its replicas. See tutti clusters." }
       - alert: TuttiNodesAreDown
         expr: max by (scheduler) (tutti_nodes{state="down"} > 0 and ignoring (state) tutti_in_maintenance == 0)
         for: 15m

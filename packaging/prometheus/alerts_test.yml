@@ -90,6 +90,9 @@ tests:
       - { series: 'tutti_in_maintenance{scheduler="a"}', values: 0x20 }
       - { series: 'tutti_wall_clock_offset_seconds{scheduler="a"}', values: -2x20 }
       - { series: 'tutti_credential_seconds_left', values: 86400x20 }
+      - { series: 'tutti_raft_lost_members{scheduler="a", replica="1"}', values: 1x12 stale }
+      - { series: 'tutti_raft_lost_members{scheduler="a", replica="2"}', values: _x13 1x7 }
+      - { series: 'tutti_raft_lost_members{scheduler="parent", replica="1"}', values: 0x14 1x2 0x4 }
       - { series: 'tutti_refusals_total{scheduler="a", reason="overload"}', values: 0+5x20 }
       - { series: 'tutti_start_skew_seconds_bucket{le="1"}', values: 0x20 }
       - { series: 'tutti_start_skew_seconds_bucket{le="2"}', values: 0+1x20 }
@@ -102,5 +105,6 @@ tests:
           - { labels: '{alertname="TuttiNodesAreDown", scheduler="a"}', value: 1 }
           - { labels: '{alertname="TuttiClockIsWrong", scheduler="a"}', value: 1 }
           - { labels: '{alertname="TuttiCredentialExpires"}', value: 1 }
+          - { labels: '{alertname="TuttiHasLostMembers", scheduler="a"}', value: 1 }
           - { labels: '{alertname="TuttiIsOverloaded", scheduler="a"}', value: 1 }
           - { labels: '{alertname="TuttiStartsAreSpread"}', value: 1 }

@@ -12,13 +12,15 @@ const metricPrefix = "tutti_"
 // gauges describes the figures that the loop gives when it is asked.
 var gauges = map[string]struct{ label, help string }{
 	"leading":                   {"", "Whether this replica leads its scheduler, and serves."},
-	"recovered":                 {"", "Whether this replica has caught up since it started."},
+	"recovered":                 {"", "Whether this replica has caught up since it started, and has its vote."},
 	"raft_leader":               {"", "The replica that this one takes to lead, or 0."},
 	"raft_term":                 {"", "The Raft term, which rises with each election."},
 	"raft_last_index":           {"", "The last entry in this replica's log."},
 	"raft_applied_index":        {"", "The last entry that this replica has applied."},
 	"raft_log_bytes":            {"", "The size of the log that this replica keeps."},
 	"raft_follower_up":          {"follower", "Whether the leader hears from a follower that has caught up."},
+	"raft_voters":               {"", "The replicas that have a vote."},
+	"raft_lost_members":         {"", "The replicas that have no vote, since they were demoted or have not yet caught up."},
 	"disk_full":                 {"", "Whether this replica's disk is nearly full."},
 	"disk_write_seconds":        {"", "How long this replica's last write took, or its present one if that is longer."},
 	"wall_clock_offset_seconds": {"", "How far this machine's wall clock is ahead of site time."},
