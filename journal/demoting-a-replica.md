@@ -1,6 +1,6 @@
 # Demoting a dead replica
 
-This is a design with a model, `model/members.pml`. The program does not have it yet.
+This narrows E40. The model is `model/members.pml`, and the code is `members.go` and `awaited.go` in `consensus`.
 
 ## The problem
 
@@ -31,16 +31,45 @@ The second entry is appended only after the first has been committed, and entrie
 
 ## The rule for recovery
 
-Take the best log among one's own and those reported. Do without C only if that log has left the joint configuration, some reporter knows that to be committed, and **no change follows it, committed or not.**
-A promotion that B holds as uncommitted may have been committed by A, which has since forgotten. So a report must carry both the applied members and the latest.
+A report carries the last members that its sender knows to be committed, and the last in its log. A replica waits for the voters of the newest committed members that it has heard of,
+and for those of any later change, committed or not. If that leaves nobody, it waits for every replica of the site file, since its own disk may be from before the group grew.
+
+## What building it showed
+
+The model checks only safety, and takes a commit index to be saved. We found these by reading the library against it.
+
+| Guess | What is wrong with it | What we do |
+| --- | --- | --- |
+| Whoever holds the second entry has applied the first | Not after a restart. The store saved no commit index, and applied rows are saved late | The commit of a change is saved in the same write as any later entry |
+| The best reported log is the floor for votes | A demoted replica can have entries that its leader lost in a power cut. It cannot campaign, and nobody else reaches its log, so the group stays down for good | A replica that knows itself to be demoted sets no floor |
+| A promotion needs only one step | The promoted replica can then hold the only copy of a committed entry without knowing that it may campaign | Promotion is joint too. So every change takes one path, and growth needs no other |
+| The leader can still remove and add a follower in memory, to reset its progress | With two voters, it is alone for a moment, and commits by itself | It swaps the follower for one that has acknowledged nothing |
+| An empty replica never votes | Of two voters, the other could then never be elected | It votes once every quorum has a replica that reports whole data |
+| The leader's own hearing says who is dead | With one link down, that demotes a replica which the third still hears, and the leader's death then stops the group | Followers say whom they hear |
+
+With joint promotion, the model no longer needs the rule about uncommitted changes: its switch `BUG_PROMOTION_MUST_BE_COMMITTED` found no violation, and is gone. The code keeps the rule, which we argue a group that grows to five needs.
 
 ## What the model says
 
-It has three terms, logs of three or four entries, and one restart with any older prefix of the log. There is no violation in 4.5 million states around a demotion, or in 0.5 million around a promotion. Each of four mistakes is caught.
+It has three terms, logs of three or five entries, and one restart with any older prefix of the log. There is no violation in 4.5 million states around a demotion, or in 2.6 million around a promotion. Each of four mistakes is caught.
 
-It leaves out groups of five, snapshots, two bad disks, and an old disk with entries that were since replaced.
+It leaves out groups of five, snapshots, two bad disks, and an old disk with entries that were since replaced. `members_test.go` plays those but for the two bad disks, and cuts each change short every 2 ms.
 
 ## What it costs
 
-While C is demoted, the group needs both A and B, even if C is back. Its promotion needs both too. Today a group whose C was cut off and has returned survives the loss of A at once. With demotion it does so only after C has caught up and been promoted.
-So a demotion should wait for a silence of some seconds, and a promotion for nothing but the catching up.
+While C is demoted, the group needs both A and B, even if C is back. Its promotion needs both too. Before, a group whose C was cut off and had returned survived the loss of A at once.
+Now C must first catch up and be promoted. In virtual time, with 100 jobs to fetch, that takes under 0.3 s. If A is lost within that time, or while C is still cut off, the group waits until A is started again, on any disk.
+Nothing is lost, and no flag is needed. So the trade is a cut that ends while another machine is down, against a death followed by any restart.
+
+| Silence before a demotion | Verdict |
+| --- | --- |
+| None, or only when a survivor is told to stop | Every election or stall would cost a vote, or else a crash is not covered |
+| **5 s** | Chosen. It is well past an election and a restart of the process |
+| A minute or more | Fewer cuts cost a vote, but a second fault is likeliest soon after the first |
+
+On real processes, with one machine switched off and a second rebooted, `reboot-with-one-machine-dead-stops-the-site.py` had a workflow accepted every 2 s as before, and its slowest answer took 0.97 s. The site used to stay down.
+
+## What is left of E40
+
+If B goes down before C has been demoted, B still waits for C. Suppose that it did not. In one world B's disk is sound. In another it is old, and B and C had elected C and committed a job while A was cut off.
+A and B see the same in both, and must go on in the first and wait in the second. Only a disk that is trusted, or five replicas, can tell them apart.
