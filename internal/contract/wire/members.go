@@ -1,3 +1,4 @@
+// Package wire has the messages that pass between processes. Nearly all of it is generated from proto/tutti/wire.
 package wire
 
 import "slices"
