@@ -33,6 +33,9 @@ const (
 	LongestGrace = 10 * time.Minute
 	// TentativeLife is how long a hold lasts without a commit.
 	TentativeLife = 8 * time.Second
+	// CopyPeriod is how often the order for a transfer is repeated, and CopyLease how long its ends go on without that.
+	CopyPeriod = time.Second
+	CopyLease  = 15 * time.Second
 	// LinkLease is how long committed holds outlive their parent-child session.
 	LinkLease = 25 * time.Second
 )

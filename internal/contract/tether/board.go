@@ -29,8 +29,13 @@ type Call struct {
 	Conn   net.Conn
 	// In has what follows the token.
 	In *bufio.Reader
+	// Bulk is its passage's. Such a call ends once Check, which may be nil, fails.
+	Bulk  bool
+	Check func() error
 
 	other *Call
+	// spoke is closed once it has answered its welcome, or left.
+	spoke chan struct{}
 }
 
 // A Board joins the two calls that have one token. It keeps nothing of what they say, so a
@@ -44,12 +49,16 @@ type Board struct {
 type place struct {
 	token string
 	side  Side
+	bulk  bool
 }
 
 // Serve returns, and closes the connection, once either end has gone.
 func (b *Board) Serve(c *Call) {
 	defer c.Conn.Close()
 	defer b.leave(c)
+	c.spoke = make(chan struct{})
+	answered := sync.OnceFunc(func() { close(c.spoke) })
+	defer answered()
 	other, admitted := b.enter(c)
 	if !admitted {
 		return
@@ -61,10 +70,14 @@ func (b *Board) Serve(c *Call) {
 			_, _ = end.Conn.Write([]byte{1}) // The copy fails too.
 		}
 	}
-	if _, err := c.In.Peek(1); err != nil {
+	if !c.awaitWord() {
 		return
 	}
-	if other = b.otherOf(c); other != nil {
+	answered()
+	if other = b.otherOf(c); other != nil && c.Bulk {
+		<-other.spoke
+		splice(other.Conn, c.Conn, c.Check)
+	} else if other != nil {
 		Relay(other.Conn, c)
 	}
 }
@@ -106,9 +119,9 @@ func (b *Board) enter(c *Call) (other *Call, admitted bool) {
 	if b.counts[c.Caller]++; b.counts[c.Caller] > mostCalls {
 		return nil, false
 	}
-	opposite := place{c.Token, !c.Side}
+	opposite := place{c.Token, !c.Side, c.Bulk}
 	if other = b.waiting[opposite]; other == nil {
-		b.waiting[place{c.Token, c.Side}] = c
+		b.waiting[place{c.Token, c.Side, c.Bulk}] = c
 		return nil, true
 	}
 	delete(b.waiting, opposite)
@@ -127,7 +140,7 @@ func (b *Board) leave(c *Call) {
 	if b.counts[c.Caller]--; b.counts[c.Caller] == 0 {
 		delete(b.counts, c.Caller)
 	}
-	if own := (place{c.Token, c.Side}); b.waiting[own] == c {
+	if own := (place{c.Token, c.Side, c.Bulk}); b.waiting[own] == c {
 		delete(b.waiting, own)
 	}
 	other := c.other

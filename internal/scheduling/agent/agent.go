@@ -30,6 +30,7 @@ type Agent struct {
 	scheduler  core.Peer
 	greeting   *wire.Greeting
 	scripts    Scripts
+	copier     Copier
 	keep       func(*wire.Progress)
 	lastOrders lastOrders
 
@@ -170,6 +171,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.signal(order.Signal)
 	case *wire.ToAgent_Visit:
 		a.visit(order.Visit)
+	case *wire.ToAgent_Copy:
+		a.copy(order.Copy)
 	case *wire.ToAgent_Cue:
 		a.cue(order.Cue)
 	case *wire.ToAgent_Knock:

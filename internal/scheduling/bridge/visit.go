@@ -8,6 +8,8 @@ type Machine interface {
 	Lacks(*wire.Visit) bool
 	// StandIn serves files, or tells a far piece that its partner has gone. It does not wait.
 	StandIn(*wire.Visit)
+	// Copy carries out one end of a transfer, and says how that stands. It may block.
+	Copy(*wire.CopyOrder) *wire.CopyReport
 	// FindReceipt returns the end in a receipt in a script's working folder, or nil. It may block.
 	FindReceipt(blank *wire.Receipt) *wire.ShareState
 }

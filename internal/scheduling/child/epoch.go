@@ -51,6 +51,7 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 			c.SkipNumbers()
 		}
 	}
+	c.passCopied(m.GetCopied())
 	c.fleet.Receive(agent, m)
 	c.takeOldStarts()
 }

@@ -41,6 +41,7 @@ type Book interface {
 	Cues(m *wire.Cues)
 	Prolong(m *wire.Prolong)
 	Visit(m *wire.Visit)
+	Copy(m *wire.CopyOrder)
 	// Describe fills in a remnant that has only its job and attempt.
 	Describe(remnant *wire.Remnant)
 	// Inventory describes every hold, in a fixed order.
@@ -108,6 +109,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.book.Standby(body.Standby)
 	case *wire.ToChild_Visit:
 		l.book.Visit(body.Visit)
+	case *wire.ToChild_Copy:
+		l.book.Copy(body.Copy)
 	case *wire.ToChild_Recount:
 		l.sendInventory(body.Recount.Id)
 	case *wire.ToChild_Partners:

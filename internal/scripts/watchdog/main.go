@@ -44,6 +44,8 @@ func Main(args []string) error {
 		return tend(core.KillGrace, func(*wire.Launch) {})
 	case readerWord:
 		return readFiles()
+	case copierWord:
+		return copyFiles()
 	case clerkWord:
 		return serveAsClerk(args[len(args)-1])
 	case keepWord:

@@ -30,6 +30,7 @@ type Host struct {
 
 	mu     sync.Mutex
 	counts map[string]int
+	copies []*copying
 }
 
 // Visit meets a visitor. Share is the job's on the visit's node, or zero.

@@ -64,6 +64,9 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
+		if copier, copies := scripts.(agent.Copier); copies {
+			stateMachine.SetCopier(copier)
+		}
 		if !d.guest {
 			d.keepProgress(ctx, stateMachine)
 		}

@@ -20,6 +20,7 @@ import (
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
+	"tutti/internal/server/login"
 )
 
 // largestPassage bounds a call's first word, in bytes.
@@ -39,7 +40,7 @@ func (d *daemon) serveBoard(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 	switch atParent := d.Addr.Group == core.ParentGroup; {
 	case call == nil:
 	case id.IsUser():
-		call.Side = tether.VisitorSide
+		call.Side, call.Bulk = tether.VisitorSide, false
 		d.pass(call, &wire.Passage{Token: passage.Token, Abroad: atParent})
 	case atParent && id.Addr.Agent == 0 && passage.Abroad, !atParent && id.Addr.Group == d.Addr.Group:
 		d.pass(call, passage)
@@ -49,33 +50,43 @@ func (d *daemon) serveBoard(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 // servePartnersPassage takes a call from another site. It can go no further than this board.
 func (d *daemon) servePartnersPassage(partner int, conn net.Conn) {
 	if call, passage := d.hearCall(conn, fmt.Sprint("partner ", partner), func() error { return nil }); call != nil {
-		d.pass(call, &wire.Passage{Token: passage.Token, Abroad: true, Hail: passage.Hail})
+		d.pass(call, acrossBorder(passage))
 	}
 }
 
-// servePilotsPassage takes a call that anyone could have made. It leaves the cluster only if the bridge knows the pilot.
+// acrossBorder returns what another site is told of a call.
+func acrossBorder(p *wire.Passage) *wire.Passage {
+	return &wire.Passage{Token: p.Token, Abroad: true, Hail: p.Hail, Bulk: p.Bulk, Sends: p.Sends}
+}
+
+// servePilotsPassage takes a call that anyone could have made. It leaves the cluster only if the bridge knows the pilot, or the transfer.
 func (d *daemon) servePilotsPassage(word *wire.PilotCall, conn net.Conn, in *bufio.Reader) {
-	if word.Passage.Abroad {
+	if word.Passage.Bulk {
+		if machine, _ := d.machine.(*login.Machine); machine == nil || !machine.Expects(word.Passage) {
+			return
+		}
+	} else if word.Passage.Abroad {
 		if orders, _ := d.askLeader(word).(*wire.PilotOrders); orders == nil || orders.Dismissed {
 			return
 		}
 	}
-	d.pass(&tether.Call{Token: word.Passage.Token, Side: sideOf(word.Passage), Conn: conn, In: in}, word.Passage)
+	d.pass(&tether.Call{Token: word.Passage.Token, Side: sideOf(word.Passage), Conn: conn, In: in, Bulk: word.Passage.Bulk}, word.Passage)
 }
 
 // hearCall reads a call's first word, and returns nil if there is none.
 func (d *daemon) hearCall(conn net.Conn, caller string, check func() error) (*tether.Call, *wire.Passage) {
-	in, passage := bufio.NewReader(guarded{conn, check, d.hooks}), &wire.Passage{}
+	guard := guarded{conn, check, d.hooks}
+	in, passage := bufio.NewReader(guard), &wire.Passage{}
 	_ = conn.SetDeadline(time.Now().Add(tether.FirstPatience)) // It fails only once reading does.
 	if (protodelim.UnmarshalOptions{MaxSize: largestPassage}).UnmarshalFrom(in, passage) != nil || len(passage.Token) != tether.TokenLength {
 		return nil, nil
 	}
-	return &tether.Call{Token: passage.Token, Side: sideOf(passage), Caller: caller, Conn: conn, In: in}, passage
+	return &tether.Call{Token: passage.Token, Side: sideOf(passage), Caller: caller, Conn: conn, In: in, Bulk: passage.Bulk, Check: guard.refusal}, passage
 }
 
 // sideOf is for a call that is not a user's.
 func sideOf(passage *wire.Passage) tether.Side {
-	return tether.Side(passage.Abroad && passage.Hail != nil)
+	return tether.Side(passage.Abroad && passage.Hail != nil || passage.Sends)
 }
 
 // pass takes a call one step nearer to its board: from a cluster to its parent, and from there to the job's home.
@@ -87,7 +98,7 @@ func (d *daemon) pass(call *tether.Call, passage *wire.Passage) {
 		tether.Forward(call, d.waysTo(core.ParentGroup, passage))
 	case passage.Partner != 0:
 		open := func(ctx context.Context) (net.Conn, error) { return d.border.Open(ctx, int(passage.Partner)) }
-		tether.Forward(call, []tether.Dialer{tether.Saying(&wire.Passage{Token: passage.Token, Abroad: true, Hail: passage.Hail}, open)})
+		tether.Forward(call, []tether.Dialer{tether.Saying(acrossBorder(passage), open)})
 	default:
 		switch d.askLeader(passage).(type) {
 		case *tuttiv1.VisitResponse:
@@ -135,13 +146,17 @@ type guarded struct {
 
 func (g guarded) Read(data []byte) (int, error) {
 	n, err := g.Reader.Read(data)
-	if refusal := g.check(); refusal != nil {
+	if refusal := g.refusal(); refusal != nil {
 		return 0, refusal
 	}
-	if len(g.hooks.faults().Islands) > 0 {
-		return 0, net.ErrClosed
-	}
 	return n, err
+}
+
+func (g guarded) refusal() error {
+	if len(g.hooks.faults().Islands) > 0 {
+		return net.ErrClosed
+	}
+	return g.check()
 }
 
 // boards returns the ways to this process's own cluster's replicas.

@@ -16,7 +16,7 @@ import (
 )
 
 // The methods of a [Machine] that the login node carries out.
-const lacksMethod, standInMethod, findReceiptMethod = "Lacks", "StandIn", "FindReceipt"
+const lacksMethod, standInMethod, findReceiptMethod, copyMethod = "Lacks", "StandIn", "FindReceipt", "Copy"
 
 // A Machine is a bridge.Machine that has the login node's files, and not those of the bridge's own machine.
 type Machine struct {
@@ -25,6 +25,9 @@ type Machine struct {
 	Owner string
 	// Local does what needs no files.
 	Local *watchdog.Host
+
+	// copies has the transfers that the login node has been told of.
+	copies copies
 }
 
 // call does nothing for another user.
@@ -87,7 +90,9 @@ func (s *server) newHost(bridge *Bridge) (*watchdog.Host, error) {
 
 // actAsMachine is the login node's side.
 func (s *server) actAsMachine(r request) (said answer) {
-	if blank := (&wire.Receipt{}); r.Method == findReceiptMethod && proto.Unmarshal(r.Message, blank) == nil && blank.Task != nil {
+	if r.Method == copyMethod {
+		return s.copy(r.Message)
+	} else if blank := (&wire.Receipt{}); r.Method == findReceiptMethod && proto.Unmarshal(r.Message, blank) == nil && blank.Task != nil {
 		blank.Task.User = s.account.Name
 		end := s.host.FindReceipt(blank)
 		said.Yes = end != nil

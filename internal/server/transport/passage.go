@@ -86,6 +86,9 @@ func (p *passage) Write(data []byte) (int, error) {
 	return p.Conn.Write(data)
 }
 
+// NetConn returns the connection below TLS, for a bulk call. The kernel moves its bytes, which need no bound.
+func (p *passage) NetConn() net.Conn { return p.Conn.(*tls.Conn).NetConn() }
+
 func (p *passage) Close() error {
 	p.end()
 	return nil

@@ -1,0 +1,346 @@
+package staging
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/units"
+)
+
+// So many goroutines hash what the receiver has, and so many wait for files to reach the disk.
+const hashers, finishers = 8, 64
+
+// A receiver is the receiving end of one try.
+type receiver struct {
+	*try
+	list *listing
+	// trees has the named paths here, and earlier those that are found in the order's earlier folders.
+	trees   []*tree
+	earlier [][]*tree
+	// folders has those that have been listed, and whether this try has made them.
+	folders map[folderName]bool
+	// files has those that have been asked for and are not complete, by entry.
+	files     sync.Map
+	finishing errgroup.Group
+	// unfinished counts them too, and one more until all are asked for. Complete is closed when it is zero.
+	unfinished atomic.Int64
+	complete   chan struct{}
+	changed    atomic.Pointer[string]
+}
+
+type folderName struct {
+	path uint32
+	name string
+}
+
+func (t *try) receive(listings <-chan *listing) error {
+	r := &receiver{try: t, folders: map[folderName]bool{}, complete: make(chan struct{})}
+	select {
+	case r.list = <-listings:
+	case <-t.over.Done():
+		return nil
+	}
+	if err := r.admit(); err != nil {
+		return err
+	}
+	r.trees, r.earlier = make([]*tree, len(t.Order.Paths)), make([][]*tree, len(t.Order.Paths))
+	r.finishing.SetLimit(finishers)
+	r.unfinished.Store(1)
+	var readers sync.WaitGroup
+	for _, c := range t.data {
+		readers.Go(func() { t.end(r.readBlocks(c)) })
+	}
+	t.end(r.fetch())
+	readers.Wait()
+	_ = r.finishing.Wait() // Their errors have ended the try.
+	for _, f := range r.files.Range {
+		f.(*incoming).close()
+	}
+	for _, trees := range append(r.earlier, r.trees) {
+		closeTrees(trees)
+	}
+	return nil
+}
+
+// admit adds up the listing, and makes the working folder.
+func (r *receiver) admit() error {
+	var total int64
+	for _, e := range r.list.entries {
+		if e.Size < 0 || e.Size > math.MaxInt64/2-total {
+			return errGarbled
+		}
+		total += e.Size
+	}
+	if r.bytes.Store(total); r.Order.Limit != 0 && total > r.Order.Limit {
+		return fmt.Errorf("its %s are more than the %s that the host lets a guest's piece stage in", units.FormatBytes(total), units.FormatBytes(r.Order.Limit))
+	}
+	if err := os.MkdirAll(r.Dir, 0o777); err != nil {
+		return fmt.Errorf("cannot make %s: %w", r.unopened("").where, bare(err))
+	}
+	return nil
+}
+
+// fetch returns the try's outcome.
+func (r *receiver) fetch() error {
+	if err := r.askForAll(); err != nil {
+		return err
+	}
+	r.finishOne()
+	select {
+	case <-r.complete:
+	case <-r.over.Done():
+		return r.over.Err()
+	}
+	if err := r.syncFolders(); err != nil {
+		return err
+	}
+	report := r.progress()
+	report.Finished, report.Trouble, report.LeftOut = true, r.list.verdict.Trouble, r.list.verdict.LeftOut
+	if name := r.changed.Load(); name != nil {
+		report.Changed = strings.ToValidUTF8(*name, "?")
+	}
+	return verdict{report, true}
+}
+
+func (r *receiver) finishOne() {
+	if r.unfinished.Add(-1) == 0 {
+		close(r.complete)
+	}
+}
+
+// An offer is a block that the receiver may have already.
+type offer struct {
+	file   *incoming
+	number int64
+}
+
+// askForAll goes through the listing. It makes folders and links, and asks for files.
+func (r *receiver) askForAll() (err error) {
+	var hashing sync.WaitGroup
+	offers := make(chan offer, 4*hashers)
+	for range hashers {
+		hashing.Go(func() { r.hashOffers(offers) })
+	}
+	for i := 0; i < len(r.list.entries) && err == nil; i++ {
+		if err = r.over.Err(); err == nil {
+			err = r.place(uint32(i), offers)
+		}
+	}
+	close(offers)
+	if hashing.Wait(); err != nil {
+		return err
+	}
+	return r.data[0].flush()
+}
+
+// place takes one entry. Its folder must have been listed before it, so that no link lies on its way.
+func (r *receiver) place(index uint32, offers chan<- offer) error {
+	e := r.list.entries[index]
+	name, mode := string(e.Name), modeOf(e)
+	fresh, listed := r.folders[folderName{e.Path, path.Dir(name)}]
+	switch {
+	case int(e.Path) >= len(r.trees), (name == "") != (r.trees[e.Path] == nil):
+		return errGarbled
+	case name == "":
+		if err := r.openTrees(e); err != nil || mode.IsDir() {
+			return err
+		}
+	case !listed, name != path.Clean(name), path.Base(name) == "..", name == ".", isPartial(path.Base(name)):
+		return errGarbled
+	}
+	to := r.trees[e.Path]
+	switch {
+	case mode.IsDir():
+		made, err := makeFolder(to.root, name, mode)
+		r.folders[folderName{e.Path, name}] = made
+		return to.blame("make the folder", e, err)
+	case mode.IsRegular():
+		return r.ask(index, fresh, offers)
+	case mode.Type() == fs.ModeSymlink && staysInside(name, string(e.Target)):
+		return to.blame("make the link", e, makeLink(to.root, name, string(e.Target), r.partialOf(to, e)))
+	}
+	return errGarbled
+}
+
+func (r *receiver) openTrees(top *wire.CopyFrame_Entry) (err error) {
+	named, folder := r.Order.Paths[top.Path], modeOf(top).IsDir()
+	if r.trees[top.Path], err = r.openTree(r.Dir, named, modeOf(top), true); err != nil {
+		return r.trees[top.Path].blame("write", top, err)
+	}
+	if folder {
+		r.folders[folderName{top.Path, "."}] = false
+	}
+	for _, dir := range r.Order.Earlier {
+		if t, err := r.openTree(dir, named, modeOf(top), false); err == nil {
+			r.earlier[top.Path] = append(r.earlier[top.Path], t)
+		}
+	}
+	return nil
+}
+
+var errNoFolder = errors.New("a file or a link has that name there")
+
+func makeFolder(root *os.Root, name string, mode fs.FileMode) (made bool, _ error) {
+	err := root.Mkdir(name, mode.Perm()|0o700)
+	if !errors.Is(err, fs.ErrExist) {
+		return true, err
+	}
+	info, err := root.Lstat(name)
+	if err == nil && !info.IsDir() {
+		err = errNoFolder
+	}
+	return false, err
+}
+
+func makeLink(root *os.Root, name, target, partial string) error {
+	if has, err := root.Readlink(name); err == nil && has == target {
+		return nil
+	}
+	if err := root.Symlink(target, partial); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return root.Rename(partial, name)
+}
+
+// ask asks for a file. Fresh says that its folder was made by this try, and so has nothing of it.
+func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
+	e := r.list.entries[index]
+	to := r.trees[e.Path]
+	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e), left: blocksIn(e.Size)}
+	if !fresh && f.lookHere() {
+		r.done.Add(e.Size)
+		return nil
+	}
+	f.lookIn(r.earlier[e.Path])
+	if err := f.checkRoom(); err != nil {
+		return to.blame("write", e, err)
+	}
+	blocks, offered := f.left, f.offered()
+	r.unfinished.Add(1)
+	if r.files.Store(index, f); blocks == 0 {
+		r.finish(f)
+	}
+	if offered < blocks {
+		if err := r.want(&wire.CopyFrame_Want{Entry: index, Block: offered, Count: blocks - offered}, e.Size > blockSize); err != nil {
+			return err
+		}
+	}
+	for number := int64(0); number < offered && r.over.Err() == nil; number++ {
+		offers <- offer{f, number}
+	}
+	return nil
+}
+
+// want lets requests for small files gather.
+func (r *receiver) want(want *wire.CopyFrame_Want, atOnce bool) error {
+	err := r.data[0].queue(&wire.CopyFrame{Wants: []*wire.CopyFrame_Want{want}}, nil)
+	if err == nil && (atOnce || want.Entry%64 == 0) {
+		err = r.data[0].flush()
+	}
+	return err
+}
+
+func (r *receiver) hashOffers(offers <-chan offer) {
+	var source reader
+	defer source.close()
+	buffer := make([]byte, blockSize)
+	for o := range offers {
+		want, data := &wire.CopyFrame_Want{Entry: o.file.index, Block: o.number, Count: 1}, blockOf(buffer, o.file.entry.Size, o.number)
+		if root, name := o.file.sourceOf(o.number); source.read(root, name, o.number, data) == nil {
+			sum := hashOf(o.number, data)
+			want.Hash = sum[:]
+		}
+		if err := r.want(want, len(data) == blockSize); err != nil {
+			r.end(err)
+		}
+	}
+}
+
+var errBadHash = errors.New("a block did not match its hash")
+
+func (r *receiver) readBlocks(c *conn) error {
+	for buffer := make([]byte, blockSize); r.over.Err() == nil; {
+		frame, err := c.receive()
+		if err != nil {
+			return err
+		} else if frame.Block != nil {
+			if err := r.takeBlock(c, frame.Block, buffer); err != nil {
+				return err
+			}
+		}
+	}
+	return r.over.Err()
+}
+
+func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte) error {
+	found, _ := r.files.Load(block.Entry)
+	f, _ := found.(*incoming)
+	if f == nil || block.Number < 0 || block.Number >= blocksIn(f.entry.Size) || block.Same && (block.Number >= f.offered() || len(block.Hash) != len(hash{})) {
+		return errGarbled
+	}
+	data := blockOf(buffer, f.entry.Size, block.Number)
+	if !block.Same && !block.Changed {
+		if err := c.fill(data); err != nil {
+			return err
+		}
+		if sum := hashOf(block.Number, data); string(sum[:]) != string(block.Hash) {
+			return broken(errBadHash)
+		}
+		if err := f.write(block.Number, data); errors.Is(err, fs.ErrNotExist) {
+			block.Changed = true // Its partial file or its folder has been removed.
+		} else if err != nil {
+			return f.to.blame("write", f.entry, err)
+		}
+	}
+	if r.done.Add(int64(len(data))); f.count(block) {
+		r.finish(f)
+	}
+	return nil
+}
+
+// finish follows a file's last block.
+func (r *receiver) finish(f *incoming) {
+	r.files.Delete(f.index)
+	r.finishing.Go(func() error {
+		switch err := f.finish(r.Umask); {
+		case errors.Is(err, errChanged), errors.Is(err, fs.ErrNotExist):
+			r.changed.Store(new(path.Join(r.Order.Paths[f.entry.Path], string(f.entry.Name))))
+		case err != nil:
+			r.end(f.to.blame("write", f.entry, err))
+		}
+		r.finishOne()
+		return nil
+	})
+}
+
+// syncFolders puts the files' new names on the disk.
+func (r *receiver) syncFolders() error {
+	var group errgroup.Group
+	group.SetLimit(finishers)
+	for index, t := range r.trees {
+		if t != nil {
+			r.folders[folderName{uint32(index), "."}] = false
+		}
+	}
+	for name := range r.folders {
+		group.Go(func() error {
+			t := r.trees[name.path]
+			folder, err := t.root.Open(name.name)
+			if err == nil {
+				err = errors.Join(synced(folder), folder.Close())
+			}
+			return t.blame("write", nil, err)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,214 @@
+// Package staging copies a piece's stage_in and stage_out. Each end is a process with the rights of the files' owner.
+//
+// The sender lists its files. The receiver asks for them in blocks, and gives the hash of each block that it may have
+// already. The sender sends those that differ, over several connections. So a try needs no memory of an earlier one,
+// and waits for one round trip however many files there are.
+//
+// The invariants:
+//  1. A file gets its name only once each of its blocks has matched the sender's hash, and all are on disk.
+//  2. Nothing is read or written outside the named paths, whatever the other end says.
+//  3. All writers of one partial file write the same bytes, since its name stands for one version of the source.
+package staging
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// Connections is how many a try needs: one for the list and the reports, and the rest for blocks.
+	Connections = 1 + 8
+	// MostEntries bounds the files, folders and links of one transfer, and mostNameBytes their names. Both ends have the list in memory.
+	MostEntries   = 1_000_000
+	mostNameBytes = 256 << 20
+	blockSize     = 256 << 10
+	// Each end speaks once in beat, and gives the try up after hearing nothing for silence.
+	beat    = 500 * time.Millisecond
+	silence = 10 * time.Second
+)
+
+// An End is one side of a transfer.
+type End struct {
+	Order *wire.CopyOrder
+	// Dir is the absolute path of its folder. If Trouble is set there is none, and the other end is told why.
+	Dir     string
+	Trouble error
+	// Umask has the permissions that no file gets here.
+	Umask fs.FileMode
+	// Progress is called now and then, while the other end is heard.
+	Progress func(*wire.CopyReport)
+}
+
+// A try lasts until the transfer is finished, or one of its connections fails.
+type try struct {
+	End
+	control *conn
+	data    []*conn
+	// over ends with the first outcome.
+	over    context.Context
+	end     context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	bytes, done atomic.Int64
+}
+
+// An outcome that is a verdict finishes the transfer. If it is this end's own, the other has yet to hear it.
+type verdict struct {
+	report *wire.CopyReport
+	own    bool
+}
+
+func (v verdict) Error() string { return v.report.Trouble }
+
+// A brokenError is an outcome that another try may mend. Any other error fails the transfer.
+type brokenError struct{ error }
+
+var errGarbled = errors.New("the other end of the copy said something that makes no sense")
+
+// Run makes one try, and closes the connections. Both ends must give theirs in the same order.
+func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
+	hangUp := func() {
+		for _, c := range connections {
+			c.Close()
+		}
+	}
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	conns, err := greetAll(connections, e.Order)
+	if err != nil {
+		return &wire.CopyReport{}
+	}
+	t := &try{End: e, control: conns[0], data: conns[1:]}
+	t.over, t.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	listings, deaf := make(chan *listing, 1), make(chan struct{})
+	t.start(func() error {
+		defer close(deaf)
+		return t.listen(listings)
+	})
+	t.start(t.keepAlive)
+	t.start(func() error {
+		switch {
+		case e.Trouble != nil:
+			return e.Trouble
+		case e.Order.Sends:
+			return t.send()
+		}
+		return t.receive(listings)
+	})
+	<-t.over.Done()
+	v := t.verdict()
+	if v.own {
+		// Hanging up first could reset the connection under this word.
+		go t.control.send(&wire.CopyFrame{Report: v.report}) //nolint:errcheck // Another try comes to the same verdict.
+		select {
+		case <-deaf:
+		case <-time.After(silence):
+		}
+	}
+	hangUp()
+	t.workers.Wait()
+	return v.report
+}
+
+// start runs some of the work. An error from it ends the try.
+func (t *try) start(work func() error) {
+	t.workers.Go(func() {
+		if err := work(); err != nil {
+			t.end(err)
+		}
+	})
+}
+
+func (t *try) verdict() verdict {
+	cause, report := context.Cause(t.over), t.progress()
+	if v, ok := errors.AsType[verdict](cause); ok {
+		return v
+	}
+	_, broken := errors.AsType[brokenError](cause)
+	if report.Connected = false; !broken {
+		report.Finished, report.Trouble = true, strings.ToValidUTF8(cause.Error(), "?")
+	}
+	return verdict{report, !broken}
+}
+
+func (t *try) progress() *wire.CopyReport {
+	return &wire.CopyReport{Bytes: t.bytes.Load(), Done: t.done.Load(), Connected: true}
+}
+
+// listen reads the first connection. It waits for nothing else, so a last word is always heard.
+func (t *try) listen(listings chan<- *listing) error {
+	list := &listing{}
+	for {
+		frame, err := t.control.receive()
+		switch report := frame.GetReport(); {
+		case err != nil:
+			return err
+		case report.GetFinished():
+			return verdict{report: report}
+		case report != nil && t.Order.Sends:
+			t.done.Store(report.Done)
+		case list != nil && t.over.Err() == nil:
+			if err := list.add(frame.Entries...); err != nil {
+				t.end(err)
+			} else if frame.Listed != nil {
+				list.verdict = frame.Listed
+				listings <- list
+				list = nil
+			}
+		}
+	}
+}
+
+// keepAlive reports progress both ways. A sender also speaks on its other connections, which may be idle for long.
+func (t *try) keepAlive() error {
+	if t.Order.Sends {
+		for _, c := range t.data {
+			t.start(func() error { return t.repeat(func() error { return c.send(&wire.CopyFrame{}) }) })
+		}
+	}
+	return t.repeat(func() error {
+		t.Progress(t.progress())
+		return t.control.send(&wire.CopyFrame{Report: t.progress()})
+	})
+}
+
+func (t *try) repeat(do func() error) error {
+	for ticks := time.Tick(beat); ; {
+		select {
+		case <-t.over.Done():
+			return nil
+		case <-ticks:
+		}
+		if err := do(); err != nil {
+			return err
+		}
+	}
+}
+
+type hash = [sha256.Size]byte
+
+// hashOf covers a block's place in its file too.
+func hashOf(number int64, data []byte) (sum hash) {
+	h := sha256.New()
+	h.Write(data)
+	h.Write(binary.BigEndian.AppendUint64(nil, uint64(number)))
+	h.Sum(sum[:0])
+	return sum
+}
+
+func blocksIn(size int64) int64 { return (size + blockSize - 1) / blockSize }
+
+// blockOf returns as much of a buffer as a file's block takes.
+func blockOf(buffer []byte, size, number int64) []byte {
+	return buffer[:min(blockSize, size-number*blockSize)]
+}
