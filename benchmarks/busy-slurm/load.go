@@ -25,20 +25,29 @@ type load struct {
 	minutes float64
 	// ahead is how many jobs the eleven have in each backlog.
 	ahead int
+	// widest is the most nodes that a workflow's larger piece has.
+	widest int
+	// opposite has half of the eleven do their ordinary work on each cluster. So each cluster ranks the other half first.
+	opposite bool
+	// windDown is how many minutes before the end workflows stop arriving, before the stretch.
+	windDown float64
 }
 
 var loads = map[string]load{
-	"short":  {nodes: 128, stretch: 1, minutes: 25},
-	"behind": {nodes: 128, stretch: 1, minutes: 25, ahead: 150},
-	"hours":  {nodes: 128, stretch: 15, minutes: 12},
+	"short":    {nodes: 128, stretch: 1, minutes: 25, widest: 16, windDown: 8},
+	"behind":   {nodes: 128, stretch: 1, minutes: 25, widest: 16, windDown: 8, ahead: 150},
+	"low":      {nodes: 128, stretch: 1, minutes: 20, widest: 16, windDown: 40, ahead: 60},
+	"wide":     {nodes: 128, stretch: 1, minutes: 40, widest: 80, windDown: 15},
+	"opposite": {nodes: 128, stretch: 1, minutes: 25, widest: 48, windDown: 25, ahead: 30, opposite: true},
+	"hours":    {nodes: 128, stretch: 15, minutes: 12, widest: 16, windDown: 8},
 }
 
 const (
 	hoarders, others = 3, 11
 	// These are shares of the capacity. The rest is the others' ordinary jobs.
 	hoardersWork, coupledWork = 0.3, 0.15
-	// Workflows begin to arrive after warmUp, and stop windDown before the end. Both are in minutes, before the stretch.
-	warmUp, windDown = 3, 8
+	// Workflows begin to arrive after so many minutes, before the stretch.
+	warmUp = 3
 )
 
 var clusters = []string{"ash", "birch"}
@@ -66,7 +75,7 @@ func (d drawer) hoarder() string { return fmt.Sprint("hoarder", d.IntN(hoarders)
 func (d drawer) other() string   { return fmt.Sprint("user", d.IntN(others)) }
 
 func (d drawer) workflow() *trace.Line {
-	sizes := []int32{1 + d.size(d.nodes/8), d.size(d.nodes / 32)}
+	sizes := []int32{1 + d.size(d.widest), d.size(d.widest / 4)}
 	big := d.IntN(2)
 	return d.job(d.other(), trace.Piece{Cluster: clusters[0], Nodes: sizes[big]}, trace.Piece{Cluster: clusters[1], Nodes: sizes[1-big]})
 }
@@ -90,9 +99,13 @@ func (d drawer) arrivals(draw func() *trace.Line, nodes, from, until float64) (l
 
 func (l load) draw(seed uint64) *trace.Trace {
 	d, minute, nodes := drawer{rand.New(rand.NewPCG(seed, 0)), l}, 60*l.stretch, float64(l.nodes)
-	t := &trace.Trace{Stop: (warmUp + l.minutes + windDown) * minute}
+	t := &trace.Trace{Stop: (warmUp + l.minutes + l.windDown) * minute}
 	t.Lines = d.arrivals(d.workflow, 2*coupledWork*nodes, warmUp*minute, (warmUp+l.minutes)*minute)
-	for _, cluster := range clusters {
+	for half, cluster := range clusters {
+		other := d.other
+		if l.opposite {
+			other = func() string { return fmt.Sprint("user", 2*d.IntN(others/2)+half) }
+		}
 		of := func(user func() string) func() *trace.Line {
 			return func() *trace.Line { return d.job(user(), trace.Piece{Cluster: cluster, Nodes: d.size(l.nodes / 4)}) }
 		}
@@ -100,9 +113,9 @@ func (l load) draw(seed uint64) *trace.Trace {
 			t.Lines = append(t.Lines, of(d.hoarder)())
 		}
 		for range l.ahead {
-			t.Lines = append(t.Lines, of(d.other)())
+			t.Lines = append(t.Lines, of(other)())
 		}
-		t.Lines = slices.Concat(t.Lines, d.arrivals(of(d.hoarder), hoardersWork*nodes, 0, t.Stop), d.arrivals(of(d.other), (1-hoardersWork-coupledWork)*nodes, 0, t.Stop))
+		t.Lines = slices.Concat(t.Lines, d.arrivals(of(d.hoarder), hoardersWork*nodes, 0, t.Stop), d.arrivals(of(other), (1-hoardersWork-coupledWork)*nodes, 0, t.Stop))
 	}
 	slices.SortStableFunc(t.Lines, func(a, b *trace.Line) int { return cmp.Compare(a.At, b.At) })
 	for i, line := range t.Lines {
@@ -126,8 +139,9 @@ func (l load) write(folder string, t *trace.Trace) (string, error) {
 	}
 	path, conf := filepath.Join(folder, "site.toml"), filepath.Join(folder, "slurm.conf")
 	text := fmt.Appendf(nil, "name = 'busy'\n[[account]]\nname = 'all'\nusers = { %s }\n", strings.Join(users, ", "))
-	for _, cluster := range clusters {
-		text = fmt.Appendf(text, "[[cluster]]\nname = %q\n[cluster.slurm]\nconf = %q\n", cluster, conf)
+	for i, cluster := range clusters {
+		each := strings.Split(*rights, ",")
+		text = fmt.Appendf(text, "[[cluster]]\nname = %q\n[cluster.slurm]\nconf = %q\nrights = %q\n", cluster, conf, each[i%len(each)])
 	}
 	return path, errors.Join(os.MkdirAll(folder, 0o777), os.WriteFile(path, text, 0o666), jsonl.Create(filepath.Join(folder, "trace.jsonl"), t.Write),
 		os.WriteFile(conf, fmt.Appendf(nil, `NodeName=n[1-%d]

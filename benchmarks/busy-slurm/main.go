@@ -1,7 +1,7 @@
 // Command busy-slurm measures what coupling costs on two busy clusters that keep their own Slurm, in the simulator.
 // It plays each load on several seeds, with and without Tutti, and says where the workflows' wait went.
 //
-//	go run ./benchmarks/busy-slurm [-seeds 5] [-first 1] [-out DIR] [LOAD...]
+//	go run ./benchmarks/busy-slurm [-seeds 5] [-first 1] [-rights root,user] [-out DIR] [LOAD...]
 //
 // The site file, slurm.conf and trace of each run stay in DIR, for tutti sim.
 package main
@@ -22,9 +22,10 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 5, "how many seeds to play")
-	first = flag.Uint64("first", 1, "the first of them")
-	out   = flag.String("out", filepath.Join(os.TempDir(), "busy-slurm"), "the `folder` for each run's files")
+	seeds  = flag.Int("seeds", 5, "how many seeds to play")
+	first  = flag.Uint64("first", 1, "the first of them")
+	rights = flag.String("rights", "root,root", "those of the two bridges, as in a site file")
+	out    = flag.String("out", filepath.Join(os.TempDir(), "busy-slurm"), "the `folder` for each run's files")
 )
 
 func main() {

@@ -25,6 +25,7 @@ type exploreFlags struct {
 	workers, failures  int
 	profile            string
 	slurm, scripts     bool
+	plainAccounts      bool
 }
 
 func newExploreCommand() *cobra.Command {
@@ -47,11 +48,16 @@ func newExploreCommand() *cobra.Command {
 	flags.BoolVar(&f.scripts, "scripts", false, "give every job scripts, on simulated machines")
 	flags.StringVar(&f.profile, "cpu-profile", "", "write a Go CPU profile to `FILE`")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
+	flags.BoolVar(&f.plainAccounts, "plain-accounts", false, "like --slurm, with bridges that have only a plain account there")
 	cmd.MarkFlagsMutuallyExclusive("seed", "first")
+	cmd.MarkFlagsMutuallyExclusive("plain-accounts", "scripts")
 	cmd.MarkFlagsMutuallyExclusive("slurm", "scripts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if f.seeds < 1 || f.workers < 1 || f.failures < 1 {
 			return badInput(errors.New("--seeds, --workers and --max-failures must be at least 1"))
+		}
+		if f.plainAccounts {
+			f.slurm, f.first, f.seed = true, f.first|explore.AccountSeeds, f.seed|explore.AccountSeeds
 		}
 		if f.slurm {
 			f.first, f.seed = f.first|explore.BridgedSeeds, f.seed|explore.BridgedSeeds

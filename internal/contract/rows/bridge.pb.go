@@ -203,6 +203,7 @@ type BridgeHold struct {
 	StageIns []*wire.RunStatus `protobuf:"bytes,780,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Abandoned has the pilots that were given up during their stage-ins, for as long as their statuses have fences.
 	Abandoned []*BridgeHold_Piece `protobuf:"bytes,13,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Queued    *BridgeHold_Queued  `protobuf:"bytes,5600,opt,name=queued,proto3" json:"queued,omitempty"`
 	// AfterEpilogs is as in the last Commit.
 	AfterEpilogs  bool `protobuf:"varint,5410,opt,name=after_epilogs,json=afterEpilogs,proto3" json:"after_epilogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -347,6 +348,13 @@ func (x *BridgeHold) GetStageIns() []*wire.RunStatus {
 func (x *BridgeHold) GetAbandoned() []*BridgeHold_Piece {
 	if x != nil {
 		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *BridgeHold) GetQueued() *BridgeHold_Queued {
+	if x != nil {
+		return x.Queued
 	}
 	return nil
 }
@@ -613,8 +621,18 @@ type BridgeHold_Piece struct {
 	Retries uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
 	// StagedFrom is when its pilot was told to run the stage-in, until that has been charged for.
 	// StagedUntil is when it was last heard since, to within a minute.
-	StagedFrom    int64 `protobuf:"varint,780,opt,name=staged_from,json=stagedFrom,proto3" json:"staged_from,omitempty"`
-	StagedUntil   int64 `protobuf:"varint,781,opt,name=staged_until,json=stagedUntil,proto3" json:"staged_until,omitempty"`
+	StagedFrom  int64 `protobuf:"varint,780,opt,name=staged_from,json=stagedFrom,proto3" json:"staged_from,omitempty"`
+	StagedUntil int64 `protobuf:"varint,781,opt,name=staged_until,json=stagedUntil,proto3" json:"staged_until,omitempty"`
+	// The rest is for a pilot that waits in Slurm's queue. Label is its job's, or empty while the piece is to have none.
+	Label string `protobuf:"bytes,5600,opt,name=label,proto3" json:"label,omitempty"`
+	// QueuedAt is when that job was called for, and arrived when it came to its gate.
+	QueuedAt int64 `protobuf:"varint,5601,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
+	Arrived  int64 `protobuf:"varint,5602,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// QueuedFor is how long the last pilot to arrive had waited in the queue.
+	QueuedFor int64 `protobuf:"varint,5603,opt,name=queued_for,json=queuedFor,proto3" json:"queued_for,omitempty"`
+	// Left is when the one before was given up, and not_before the soonest that another may follow.
+	Left          int64 `protobuf:"varint,5604,opt,name=left,proto3" json:"left,omitempty"`
+	NotBefore     int64 `protobuf:"varint,5605,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +772,112 @@ func (x *BridgeHold_Piece) GetStagedUntil() int64 {
 	return 0
 }
 
+func (x *BridgeHold_Piece) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *BridgeHold_Piece) GetQueuedAt() int64 {
+	if x != nil {
+		return x.QueuedAt
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetArrived() int64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetQueuedFor() int64 {
+	if x != nil {
+		return x.QueuedFor
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetNotBefore() int64 {
+	if x != nil {
+		return x.NotBefore
+	}
+	return 0
+}
+
+// Queued marks a hold whose pilots wait in Slurm's queue. Its claims have no reservation.
+type BridgeHold_Queued struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since is when the first were called for.
+	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	// Waiting is the part as it was in the line, once an attempt has the pilots. Until then the attempt is zero.
+	Waiting *wire.Part `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Withdrawn is when its part left the line. The row's part then has an id that is no job's.
+	Withdrawn     int64 `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BridgeHold_Queued) Reset() {
+	*x = BridgeHold_Queued{}
+	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BridgeHold_Queued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BridgeHold_Queued) ProtoMessage() {}
+
+func (x *BridgeHold_Queued) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BridgeHold_Queued.ProtoReflect.Descriptor instead.
+func (*BridgeHold_Queued) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_bridge_proto_rawDescGZIP(), []int{1, 4}
+}
+
+func (x *BridgeHold_Queued) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *BridgeHold_Queued) GetWaiting() *wire.Part {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *BridgeHold_Queued) GetWithdrawn() int64 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return 0
+}
+
 // Shrink says that a piece gave nodes back to Slurm, and how many it had left.
 type BridgeHold_Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -765,7 +889,7 @@ type BridgeHold_Shrink struct {
 
 func (x *BridgeHold_Shrink) Reset() {
 	*x = BridgeHold_Shrink{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +901,7 @@ func (x *BridgeHold_Shrink) String() string {
 func (*BridgeHold_Shrink) ProtoMessage() {}
 
 func (x *BridgeHold_Shrink) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +914,7 @@ func (x *BridgeHold_Shrink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BridgeHold_Shrink.ProtoReflect.Descriptor instead.
 func (*BridgeHold_Shrink) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_bridge_proto_rawDescGZIP(), []int{1, 4}
+	return file_tutti_rows_bridge_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *BridgeHold_Shrink) GetAt() int64 {
@@ -827,7 +951,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xfa\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xc1\x10\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -846,7 +970,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x12\x19\n" +
 	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x123\n" +
 	"\tstage_ins\x18\x8c\x06 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12:\n" +
-	"\tabandoned\x18\r \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\tabandoned\x12$\n" +
+	"\tabandoned\x18\r \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\tabandoned\x126\n" +
+	"\x06queued\x18\xe0+ \x01(\v2\x1d.tutti.rows.BridgeHold.QueuedR\x06queued\x12$\n" +
 	"\rafter_epilogs\x18\xa2* \x01(\bR\fafterEpilogs\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
@@ -864,7 +989,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xf7\x03\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x9c\x05\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -883,7 +1008,19 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\aretries\x18\x84\x02 \x01(\rR\aretries\x12 \n" +
 	"\vstaged_from\x18\x8c\x06 \x01(\x03R\n" +
 	"stagedFrom\x12\"\n" +
-	"\fstaged_until\x18\x8d\x06 \x01(\x03R\vstagedUntil\x1a.\n" +
+	"\fstaged_until\x18\x8d\x06 \x01(\x03R\vstagedUntil\x12\x15\n" +
+	"\x05label\x18\xe0+ \x01(\tR\x05label\x12\x1c\n" +
+	"\tqueued_at\x18\xe1+ \x01(\x03R\bqueuedAt\x12\x19\n" +
+	"\aarrived\x18\xe2+ \x01(\x03R\aarrived\x12\x1e\n" +
+	"\n" +
+	"queued_for\x18\xe3+ \x01(\x03R\tqueuedFor\x12\x13\n" +
+	"\x04left\x18\xe4+ \x01(\x03R\x04left\x12\x1e\n" +
+	"\n" +
+	"not_before\x18\xe5+ \x01(\x03R\tnotBefore\x1ah\n" +
+	"\x06Queued\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12*\n" +
+	"\awaiting\x18\x02 \x01(\v2\x10.tutti.wire.PartR\awaiting\x12\x1c\n" +
+	"\twithdrawn\x18\x03 \x01(\x03R\twithdrawn\x1a.\n" +
 	"\x06Shrink\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\"O\n" +
@@ -906,7 +1043,7 @@ func file_tutti_rows_bridge_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_bridge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_rows_bridge_proto_goTypes = []any{
 	(BridgeHold_Phase)(0),          // 0: tutti.rows.BridgeHold.Phase
 	(*BridgeState)(nil),            // 1: tutti.rows.BridgeState
@@ -917,39 +1054,42 @@ var file_tutti_rows_bridge_proto_goTypes = []any{
 	(*BridgeHold_Higher)(nil),      // 6: tutti.rows.BridgeHold.Higher
 	(*BridgeHold_Claim)(nil),       // 7: tutti.rows.BridgeHold.Claim
 	(*BridgeHold_Piece)(nil),       // 8: tutti.rows.BridgeHold.Piece
-	(*BridgeHold_Shrink)(nil),      // 9: tutti.rows.BridgeHold.Shrink
-	(*wire.Part)(nil),              // 10: tutti.wire.Part
-	(*wire.Task)(nil),              // 11: tutti.wire.Task
-	(*wire.Meeting)(nil),           // 12: tutti.wire.Meeting
-	(wire.Outcome)(0),              // 13: tutti.wire.Outcome
-	(*wire.RunStatus)(nil),         // 14: tutti.wire.RunStatus
-	(*Times)(nil),                  // 15: tutti.rows.Times
+	(*BridgeHold_Queued)(nil),      // 9: tutti.rows.BridgeHold.Queued
+	(*BridgeHold_Shrink)(nil),      // 10: tutti.rows.BridgeHold.Shrink
+	(*wire.Part)(nil),              // 11: tutti.wire.Part
+	(*wire.Task)(nil),              // 12: tutti.wire.Task
+	(*wire.Meeting)(nil),           // 13: tutti.wire.Meeting
+	(wire.Outcome)(0),              // 14: tutti.wire.Outcome
+	(*wire.RunStatus)(nil),         // 15: tutti.wire.RunStatus
+	(*Times)(nil),                  // 16: tutti.rows.Times
 }
 var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	3,  // 0: tutti.rows.BridgeState.prologs:type_name -> tutti.rows.BridgeState.PrologsEntry
 	4,  // 1: tutti.rows.BridgeState.epilogs:type_name -> tutti.rows.BridgeState.EpilogsEntry
-	10, // 2: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
-	11, // 3: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
+	11, // 2: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
+	12, // 3: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
 	0,  // 4: tutti.rows.BridgeHold.phase:type_name -> tutti.rows.BridgeHold.Phase
 	7,  // 5: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Claim
 	7,  // 6: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Claim
 	8,  // 7: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
-	12, // 8: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
-	13, // 9: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
-	14, // 10: tutti.rows.BridgeHold.stage_ins:type_name -> tutti.wire.RunStatus
+	13, // 8: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
+	14, // 9: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
+	15, // 10: tutti.rows.BridgeHold.stage_ins:type_name -> tutti.wire.RunStatus
 	8,  // 11: tutti.rows.BridgeHold.abandoned:type_name -> tutti.rows.BridgeHold.Piece
-	15, // 12: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
-	15, // 13: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
-	6,  // 14: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
-	5,  // 15: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
-	14, // 16: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	14, // 17: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
-	9,  // 18: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 12: tutti.rows.BridgeHold.queued:type_name -> tutti.rows.BridgeHold.Queued
+	16, // 13: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
+	16, // 14: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
+	6,  // 15: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
+	5,  // 16: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
+	15, // 17: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
+	15, // 18: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
+	10, // 19: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
+	11, // 20: tutti.rows.BridgeHold.Queued.waiting:type_name -> tutti.wire.Part
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }
@@ -964,7 +1104,7 @@ func file_tutti_rows_bridge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_bridge_proto_rawDesc), len(file_tutti_rows_bridge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

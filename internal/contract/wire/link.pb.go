@@ -1106,7 +1106,11 @@ type Part struct {
 	// Home is the number of the partner whose guest it is. A host sets it only for a bridge.
 	Home int32 `protobuf:"varint,746,opt,name=home,proto3" json:"home,omitempty"`
 	// Fenced says that begin is when the last attempt has surely stopped. Word of its machine may lift that at any moment.
-	Fenced        bool `protobuf:"varint,760,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,760,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Name and gid are as in its tasks, and max_idle as in its spec. They are for a bridge, which may submit its jobs before it has a Hold.
+	Name          string  `protobuf:"bytes,5600,opt,name=name,proto3" json:"name,omitempty"`
+	Gid           *uint32 `protobuf:"varint,5601,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	MaxIdle       int64   `protobuf:"varint,5602,opt,name=max_idle,json=maxIdle,proto3" json:"max_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1339,27 @@ func (x *Part) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *Part) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Part) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
+func (x *Part) GetMaxIdle() int64 {
+	if x != nil {
+		return x.MaxIdle
+	}
+	return 0
 }
 
 // SharedOrder stands for a workflow's priority and id in the order of waiting workflows, since those differ from site to site.
@@ -5500,7 +5525,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x9e\x06\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xef\x06\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5533,8 +5558,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\alongest\x18\x98* \x01(\x03R\alongest\x12'\n" +
 	"\fstops_within\x18\xa3* \x01(\x03H\x00R\vstopsWithin\x88\x01\x01\x12\x13\n" +
 	"\x04home\x18\xea\x05 \x01(\x05R\x04home\x12\x17\n" +
-	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fencedB\x0f\n" +
-	"\r_stops_within\"f\n" +
+	"\x06fenced\x18\xf8\x05 \x01(\bR\x06fenced\x12\x13\n" +
+	"\x04name\x18\xe0+ \x01(\tR\x04name\x12\x16\n" +
+	"\x03gid\x18\xe1+ \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x1a\n" +
+	"\bmax_idle\x18\xe2+ \x01(\x03R\amaxIdleB\x0f\n" +
+	"\r_stops_withinB\x06\n" +
+	"\x04_gid\"f\n" +
 	"\vSharedOrder\x12#\n" +
 	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
 	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\x12\x15\n" +

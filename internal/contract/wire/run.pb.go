@@ -1054,7 +1054,9 @@ type RunStatus struct {
 	// Limit is set once a longer one is enforced on all of its nodes.
 	Limit int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
 	// HostJob is the job's id at the partner that reports it.
-	HostJob       uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
+	HostJob uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
+	// Idle is how long pilots with no reservation have had the piece's nodes while they waited for its partners.
+	Idle          int64 `protobuf:"varint,5600,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1425,6 +1427,13 @@ func (x *RunStatus) GetHostJob() uint64 {
 	return 0
 }
 
+func (x *RunStatus) GetIdle() int64 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1751,7 +1760,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xb2\v\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xc7\v\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1802,7 +1811,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\achanges\x18\xdc\x01 \x01(\v2\x13.tutti.wire.ChangesR\achanges\x12%\n" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12\x1a\n" +
-	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJobB\x0f\n" +
+	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJob\x12\x13\n" +
+	"\x04idle\x18\xe0+ \x01(\x03R\x04idleB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +

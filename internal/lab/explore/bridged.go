@@ -125,6 +125,9 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 		r.addUrgency(dice{rand.New(rand.NewPCG(seed, 50))})
 	}
 	r.rough = r.chance(0.85)
+	if seed&AccountSeeds != 0 && seed&urgentSeeds == 0 {
+		r.planAccounts(dice{rand.New(rand.NewPCG(seed, 56))})
+	}
 	if d := (dice{rand.New(rand.NewPCG(seed, 42))}); seed&facilitySeeds != 0 {
 		for _, w := range r.workflows {
 			w.home = pick(d, r.site.Facilities...).Group

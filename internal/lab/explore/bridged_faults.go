@@ -137,7 +137,7 @@ func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
 	}
 	for _, left := range c.Leftovers() {
 		_, label, _ := strings.Cut(left, " ")
-		if c.PreparedLately(label, slurmSaves+newsTime) {
+		if c.PreparedLately(label, slurmSaves+newsTime) || c.needsNoReaper(label) {
 			continue
 		}
 		if !r.ranLately(c, label) && !c.OnlyOnADeadNode(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {

@@ -145,7 +145,7 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 	}
 	// No job in these seeds makes a pilot so late that nothing is gained.
 	moved := slices.ContainsFunc(final.History, func(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "moved") })
-	if !r.rough && !moved && completed > 0 && !w.spec.FixedStart && w.spec.Begin == 0 && r.allOnSlurm(w) {
+	if !r.rough && !moved && completed > 0 && !w.spec.FixedStart && w.spec.Begin == 0 && r.allOnSlurm(w) && !r.onPlainAccount(w) {
 		r.fail("workflow %d was not brought forward at its gates", w.id)
 	}
 	r.judgeAnswers(w, runs)

@@ -33,6 +33,17 @@ func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithPlainAccountsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	for _, features := range []uint64{0, choiceSeeds, serviceSeeds, facilitySeeds} {
+		Many(t.Context(), BridgedSeeds|AccountSeeds|features, 15, runtime.GOMAXPROCS(0), func(result Result) {
+			if result.Err != nil {
+				t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			}
+		})
+	}
+}
+
 func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{2026, 2057, 2764, 10002, 10033, 20005, 20214, 30775, 911041, 7000547, 7001057, 7002376, 7002408, 7006593, 7007066, 7002606, 7005329, 7006934} {

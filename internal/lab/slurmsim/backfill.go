@@ -116,10 +116,14 @@ func (p *pass) survey() {
 
 // place starts a job, or keeps room for it. It reports whether the table has room for more.
 func (p *pass) place(j *job) bool {
+	asked := j.Limit
+	j.Limit = cmp.Or(j.minLimit, asked)
+	defer func() { j.Limit = asked }()
 	start, nodes := p.plan(j)
 	switch {
 	case nodes == nil:
 	case start == p.now():
+		j.Limit = p.longestLimit(nodes, j.Limit, asked)
 		p.startQueued(j, nodes)
 		p.survey()
 	case start > p.began.Add(p.Conf.Window):
@@ -131,6 +135,25 @@ func (p *pass) place(j *job) bool {
 		p.reserve(p.round(start), p.round(start.Add(j.Limit)), nodes)
 	}
 	return true
+}
+
+// longestLimit returns the limit of a job that starts now: as near to what it asked for as plans and reservations allow.
+func (p *pass) longestLimit(nodes []int32, least, asked time.Duration) time.Duration {
+	if least == asked {
+		return asked
+	}
+	end := p.now().Add(asked)
+	for _, s := range p.slots[p.slotAt(p.now())+1:] {
+		if slices.ContainsFunc(nodes, func(n int32) bool { return !s.free.has(n) }) {
+			end = min(end, s.from)
+		}
+	}
+	for _, r := range p.reservations {
+		if r.From > p.now() && slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(r.Nodes, n) }) {
+			end = min(end, r.From)
+		}
+	}
+	return max(least, end.Sub(p.now()).Truncate(time.Minute))
 }
 
 func (p *pass) round(t core.Time) core.Time { return t - t%core.Time(p.Conf.Resolution) }

@@ -37,12 +37,21 @@ func (c *Cluster) command(calls int, do func() error) error {
 // changeReservation is such a command. It ends a pass of backfill, and calls for the main scheduler.
 func (c *Cluster) changeReservation(do func() error) error {
 	return c.command(1, func() error {
+		if c.Conf.Settings.Unprivileged {
+			return c.deny("a change to a reservation")
+		}
 		err := do()
 		if err == nil {
 			c.changes.reservations, c.Stats.ReservationChanges, c.batchWaits = c.changes.reservations+1, c.Stats.ReservationChanges+1, true
 		}
 		return err
 	})
+}
+
+// deny refuses what a plain account may not do.
+func (c *Cluster) deny(what string) error {
+	c.Denied = append(c.Denied, what)
+	return errors.New("access/permission denied")
 }
 
 // update is the same for a job, whose change ends no pass if bf_continue is set.
@@ -60,6 +69,7 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 		return nil, err
 	}
 	c.spend(0, c.scanTime())
+	c.Scans++
 	s := &bridge.Scan{Settings: c.Conf.Settings, Classes: c.Conf.Classes, Nodes: make([]bridge.Node, c.Nodes), Jobs: make([]bridge.Job, 0, len(c.jobs)+len(c.queue))}
 	s.ByArrival = s.ByArrival && c.Priorities == nil
 	if s.Classes == nil {
@@ -85,7 +95,7 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 		c.addUrgent(s)
 	}
 	for j := range c.everyJob {
-		if j.Label != "" || j.State != bridge.Over {
+		if j.Label != "" || j.State != bridge.Over && !s.Unprivileged { // As with PrivateData.
 			s.Jobs = append(s.Jobs, j.Job)
 			c.complete(&s.Jobs[len(s.Jobs)-1], j)
 		}
@@ -202,12 +212,15 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		case s.User == Stranger:
 			return bridge.Refusal("no such account")
 		case s.Ticket == nil:
+		case s.Reservation == "":
+			j.State, j.minLimit, j.usable = bridge.Queued, s.MinLimit, newNodeSet(c.Nodes)
+			j.usable.add(j.named...)
 		case r == nil:
 			return errors.New("requested reservation is invalid")
 		case r.user != s.User:
 			return errors.New("access denied to requested reservation")
-		default:
-			serial := c.serial + 1
+		}
+		if serial := c.serial + 1; s.Ticket != nil {
 			j.ticket, j.program = s.Ticket, func(exit func(int32)) func(bool) { return c.Pilot(s.Ticket, c.surroundings(s, serial))(exit) }
 		}
 		c.add(j)
@@ -218,7 +231,7 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 func (c *Cluster) surroundings(s bridge.Submission, serial int) Surroundings {
 	t := c.taskOf(&job{serial: serial})
 	return Surroundings{
-		Node: c.nodeName(t.nodes[0]), Nodes: c.HostList(t.nodes),
+		Label: s.Label, Node: c.nodeName(t.nodes[0]), Nodes: c.HostList(t.nodes),
 		File: func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) },
 		RunsOn: func() bool {
 			j := c.bySerial(serial)
@@ -252,8 +265,10 @@ func (c *Cluster) file(s bridge.Submission, receipt *wire.PilotReceipt) pilot.Fi
 
 // find returns the job that a scan had, or nil.
 func (c *Cluster) find(seen *bridge.Job) *job {
-	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.ID == seen.ID && j.Name == seen.Name && j.User == seen.User }); i >= 0 {
-		return &c.jobs[i]
+	for j := range c.everyJob {
+		if j.ID == seen.ID && j.Name == seen.Name && j.User == seen.User {
+			return j
+		}
 	}
 	return nil
 }
@@ -276,6 +291,9 @@ func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
 			return fmt.Errorf("job %d is not running", seen.ID)
 		}
 		limit, short := j.LimitFor(end, c.now())
+		if c.Conf.Settings.Unprivileged && (end > j.End || end != j.Start.Add(limit)) {
+			return c.deny("a new end for job " + j.Label)
+		}
 		j.End, j.Limit, j.owed = end, limit, end
 		if short {
 			c.roundUpLater(j.serial, limit, end)
@@ -312,6 +330,9 @@ func (c *Cluster) Suspend() (robbed string) {
 // KeepAlive implements bridge.Slurm.
 func (c *Cluster) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 	return c.update(func() error {
+		if c.Conf.Settings.Unprivileged {
+			return c.deny("a trigger")
+		}
 		if !slices.ContainsFunc(c.jobs, func(j job) bool { return j.Label == bridge.Pulse && j.State != bridge.Over }) {
 			c.add(job{Job: bridge.Job{Label: bridge.Pulse, Size: 1, Limit: time.Minute}})
 		}

@@ -81,6 +81,7 @@ func ReadConf(s *site.Slurm) (*Conf, error) {
 		return nil, fmt.Errorf("%s: %w", s.Conf, err)
 	}
 	conf.Settings.LeadTime, conf.Settings.FixedLead = cmp.Or(s.LeadTime, conf.Settings.LeadTime), s.LeadTime != 0
+	conf.Settings.Unprivileged = !s.Reserves()
 	return conf, nil
 }
 

@@ -1,7 +1,9 @@
 package slurmsim
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -72,6 +74,22 @@ func (p *Pilots) Program(ticket *wire.PilotTicket, job Surroundings) Program {
 		f.advance()
 		return f.stop
 	}
+}
+
+// An IdlePilot has been at its gate for some time, and has not had go.
+type IdlePilot struct {
+	Label string
+	For   time.Duration
+}
+
+// Idle lists those that there are now.
+func (p *Pilots) Idle() (all []IdlePilot) {
+	for _, token := range slices.Sorted(maps.Keys(p.flights)) {
+		if f := p.flights[token]; !f.over && f.lease == 0 {
+			all = append(all, IdlePilot{f.job.Label, f.Now().Sub(f.readyAt)})
+		}
+	}
+	return all
 }
 
 // GuardsGiveUp is a Config's. They do so at their deadline, or after their vigil.

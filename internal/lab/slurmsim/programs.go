@@ -102,6 +102,16 @@ func (c *Cluster) PreparedLately(label string, within time.Duration) bool {
 	})
 }
 
+// YetToBegin reports whether the job with a label is pending, or in its prolog, or has had its program for less than some time.
+func (c *Cluster) YetToBegin(label string, within time.Duration) bool {
+	for j := range c.everyJob {
+		if t := c.taskOf(j); j.Label == label && (j.State < bridge.Running || t != nil && max(j.Start, t.prepared) > c.now().Add(-within)) {
+			return true
+		}
+	}
+	return false
+}
+
 // inEpilog reports whether a job has ended, and is listed only for its epilog, which nobody can cut short.
 func (c *Cluster) inEpilog(j job) bool {
 	return j.State == bridge.Completing && slices.ContainsFunc(c.tasks, func(t *task) bool { return t.serial == j.serial && t.tidied != 0 })

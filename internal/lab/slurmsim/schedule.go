@@ -328,6 +328,11 @@ func (c *Cluster) reap() {
 			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
 		}
 	}
+	for _, j := range slices.Clone(c.queue) {
+		if j.Label != "" {
+			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
+		}
+	}
 	had := len(c.reservations)
 	c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool { return r.Label != "" && !c.inUse(&r) })
 	c.batchWaits = c.batchWaits || len(c.reservations) < had

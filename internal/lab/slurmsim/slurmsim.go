@@ -89,6 +89,7 @@ type Config struct {
 
 // Surroundings are what a job's first process can see and do.
 type Surroundings struct {
+	Label string
 	// Node is the first of the host list Nodes.
 	Node, Nodes string
 	// File is one try at leaving a receipt.
@@ -139,12 +140,15 @@ type Cluster struct {
 	changes               struct{ jobs, reservations int }
 	answeredAt            core.Time
 	Stats                 Stats
+	// Scans counts the bridge's, and Denied lists what it has tried without the right.
+	Scans  int
+	Denied []string
 }
 
 // state is all that the controller knows.
 type state struct {
 	lastID uint64
-	// queue has the ordinary jobs that are pending, by rank, and jobs has all the others.
+	// queue has the jobs that wait for nodes outside any reservation, by rank, and jobs has all the others.
 	queue        []*job
 	jobs         []job
 	reservations []reservation
@@ -170,6 +174,8 @@ type job struct {
 	// An urgent job preempts one that yields. Preempted is when it last did so, or when it was given notice.
 	urgent, yields bool
 	preempted      core.Time
+	// minLimit, unless it is zero, is the least to which backfill may cut its limit.
+	minLimit time.Duration
 	// owed is the last end that the bridge gave it.
 	owed core.Time
 }
@@ -275,7 +281,7 @@ func (c *Cluster) tick(second int) {
 	if c.pass == nil && c.now() >= c.nextPass {
 		c.backfill()
 	}
-	if now := c.Clock.Now(); now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) && (!c.BarsRoot || c.sponsored != 0) {
+	if now := c.Clock.Now(); !c.Conf.Settings.Unprivileged && now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) && (!c.BarsRoot || c.sponsored != 0) {
 		c.reap()
 	}
 	if every(savePeriod, 0) && !c.NeverCrashes {
@@ -394,8 +400,8 @@ func (c *Cluster) Leftovers() (labels []string) {
 			labels = append(labels, "reservation "+r.Label)
 		}
 	}
-	for _, j := range c.jobs {
-		if j.Label != "" && j.State != bridge.Over && !c.inEpilog(j) {
+	for j := range c.everyJob {
+		if j.Label != "" && j.State != bridge.Over && !c.inEpilog(*j) {
 			labels = append(labels, "job "+j.Label)
 		}
 	}

@@ -125,6 +125,7 @@ func (all *admitted) sweep(here func(job uint64) bool) {
 }
 
 func (l *line) sweepAdmitted() {
+	l.sweepDue = false
 	held := map[uint64]bool{}
 	for _, h := range l.book.inOrder() {
 		held[h.id.Job] = true

@@ -22,6 +22,8 @@ type book struct {
 	holds  map[uplink.Attempt]*hold
 	// standing has, by job, the holds that have not had go or ended. A workflow has at most one.
 	standing map[uint64]*hold
+	// unclaimed counts those that have only pilots in Slurm's queue, and no attempt.
+	unclaimed int
 	// pilots has the pieces by their tokens.
 	pilots map[string]*piece
 	// abandoned has those that were given up during their stage-ins, until their nodes are empty.
@@ -65,7 +67,9 @@ func (b *book) add(row *rows.BridgeHold) *hold {
 	for _, row := range row.Abandoned {
 		b.followAbandoned(h, row)
 	}
-	if row.Phase < going {
+	if h.unclaimed() {
+		b.unclaimed++
+	} else if row.Phase < going {
 		b.standing[h.id.Job] = h
 		b.line.partFor(row.Part)
 		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
@@ -74,7 +78,9 @@ func (b *book) add(row *rows.BridgeHold) *hold {
 }
 
 func (b *book) remove(h *hold) {
-	if h.row.Phase < going {
+	if h.unclaimed() {
+		b.unclaimed--
+	} else if h.row.Phase < going {
 		b.leave(h)
 	}
 	b.dropPieces(h)
@@ -82,7 +88,7 @@ func (b *book) remove(h *hold) {
 	b.timers.Stop(&h.timer)
 	delete(b.holds, h.id)
 	b.env.Delete(h.key())
-	b.changed = true
+	b.changed, b.line.sweepDue = true, true
 }
 
 func (b *book) inOrder() []*hold {
@@ -153,8 +159,17 @@ func (b *book) reached(h *hold, at core.Time) bool {
 }
 
 func (b *book) step(h *hold) {
+	if h.unclaimed() {
+		b.stepUnclaimed(h)
+		return
+	}
 	if t := h.row.Tentative; t != nil && h.row.Committed == nil && b.reached(h, core.Time(t.Placed).Add(core.TentativeLife)) {
 		b.dropTentative(h)
+	}
+	if t := h.row.Tentative; t != nil && h.row.Committed == nil && !h.queued() && b.canAwaitLull(core.Time(t.Reservation.From)) {
+		b.answerHold(h, true) // Its partners cannot wait for the lull, and nothing is promised until the reservation stands.
+	} else if t != nil && h.owesHeld && b.large() {
+		b.reached(h, core.Time(t.Placed).Add(moveTestTime-pulsePeriod)) // The clerk then watches closely.
 	}
 	switch {
 	case h.row.Phase == going:
@@ -184,6 +199,9 @@ func (b *book) report(h *hold) {
 
 func (b *book) Inventory() (reports []*wire.Report) {
 	for _, h := range b.inOrder() {
+		if h.unclaimed() {
+			continue
+		}
 		h.owesHeld, h.reported = false, proto.CloneOf(h.describe())
 		reports = append(reports, proto.CloneOf(h.reported))
 	}

@@ -52,6 +52,8 @@ type shared struct {
 	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time
+	// lullUntil is when backfill may next be in the middle of a pass.
+	lullUntil core.Time
 	// scans counts those that have begun, and viewed is the count that the view's made it.
 	scans, viewed uint64
 	// trouble is why the scan after it failed, or "".

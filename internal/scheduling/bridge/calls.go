@@ -69,6 +69,7 @@ func (p *piece) note() {
 		p.noteStart(share, p.offset)
 		p.noteReadiness(share, p.offset)
 	}
+	p.noteArrival()
 	p.noteStageIn()
 	p.noteEnd(p.latest, p.offset)
 	if !proto.Equal(before, p.row) {
@@ -158,7 +159,7 @@ func (p *piece) passOrders() {
 	case row.Phase != going:
 		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
 			p.answer(&wire.PilotOrders{Stage: p.beginStageIn()})
-		} else if h.near() && !p.latest.Alerted {
+		} else if row.Committed != nil && h.near() && !p.latest.Alerted {
 			p.answer(&wire.PilotOrders{Alert: true})
 		}
 	case p.latest.Lease == 0:

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -35,6 +36,8 @@ type clerk struct {
 	// paused has when each errand that was run lately may be run again.
 	paused map[string]core.Time
 	fence  restoreFence
+	// plans is about how many jobs a whole pass of backfill plans.
+	plans int
 }
 
 // An errand is one change to Slurm.
@@ -44,7 +47,8 @@ type errand struct {
 	// done, if set, takes the result on the loop.
 	done func(error)
 	// pause is how long to wait before another try, after a failure.
-	pause time.Duration
+	pause   time.Duration
+	urgency urgency
 }
 
 // advance begins a visit if one is due, and returns when the next will be.
@@ -55,7 +59,7 @@ func (c *clerk) advance() core.Time {
 	now, due := c.env.Now(), c.back.Add(c.period())
 	var errands []errand
 	if (c.changed || now >= due) && c.view != nil && c.trouble == "" {
-		c.changed, errands = false, c.errands()
+		c.changed, errands = false, c.timely(c.errands(), now >= due || c.hurry)
 	}
 	switch {
 	case len(errands) > 0:
@@ -66,19 +70,24 @@ func (c *clerk) advance() core.Time {
 	case now >= due || c.hurry:
 		c.away = true
 		c.visit(nil)
+	case c.large():
+		// The pulse needs no scan.
+		return min(due, c.pulseMeanwhile())
 	default:
 		return due
 	}
 	c.freshUntil = min(c.freshUntil, now.Add(staleAfter+c.rest))
-	c.overdue = now.Add(pulsePeriod)
-	return c.overdue
+	if !c.large() || slices.ContainsFunc(errands, func(e errand) bool { return e.name == Pulse }) {
+		c.overdue = now.Add(pulsePeriod)
+	}
+	return c.pulseMeanwhile()
 }
 
-// pulseMeanwhile keeps the holds alive through a long visit, and returns when it is next due.
+// pulseMeanwhile keeps the holds alive through a long visit or a long rest, and returns when it is next due.
 func (c *clerk) pulseMeanwhile() core.Time {
 	if c.env.Now() < c.overdue {
 		return c.overdue
-	} else if c.pulsing || c.view == nil || c.trouble != "" || c.view.pending(Submission{Label: Pulse}) == nil || len(c.book.holds) == 0 {
+	} else if c.pulsing || c.view == nil || c.trouble != "" || c.view.pending(Submission{Label: Pulse}) == nil || len(c.book.holds) == 0 && (!c.large() || len(c.line.probes) == 0) {
 		return core.Never
 	}
 	c.pulsing = true
@@ -92,13 +101,6 @@ func (c *clerk) pulseMeanwhile() core.Time {
 		})
 	})
 	return core.Never
-}
-
-func (c *clerk) period() time.Duration {
-	if len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() && c.fence.clearSince == 0 {
-		return max(idlePeriod, c.rest)
-	}
-	return max(busyPeriod, c.rest)
 }
 
 func (c *clerk) visit(errands []errand) {
@@ -141,7 +143,8 @@ func (c *clerk) scan(errands []errand, results []error) {
 			}
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
-			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)
+			c.viewed, c.freshUntil = c.scans, c.back.Add(max(idlePeriod, v.pace())+staleAfter)
+			c.noteLull()
 		}
 		if fenced {
 			c.followFence(nodesOut)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,15 +31,17 @@ func (c *clerk) errands() []errand {
 		crowded[c.sponsoredBy] = true // The job that calls for a reaper needs a place for a moment.
 	}
 	for _, p := range c.line.wantedProbes() {
-		if crowded[p.job.User] {
+		if crowded[p.job.User] || c.view.Unprivileged {
 			continue
 		}
 		wanted[p.job.key()] = true
 		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && c.view.obstacleIn(c.view.partitions[p.job.Partition]) == "" {
-			making = append(making, submit(p.job, func(err error) { p.submitted(err, c.env.Now()) }, refusalPause))
+			e := submit(p.job, func(err error) { p.submitted(err, c.env.Now()) }, refusalPause)
+			e.urgency = nextVisit
+			making = append(making, e)
 		}
 	}
-	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()
+	wanted[pulseKey] = !c.view.Unprivileged && (len(wanted) > 0 || c.view.hasMoreThanPulse())
 	if !wanted[pulseKey] {
 		c.pulseFailure, c.unreaped = nil, nil
 	}
@@ -46,11 +49,13 @@ func (c *clerk) errands() []errand {
 	var all []errand
 	if j := c.view.jobs[pulseKey]; wanted[pulseKey] && (j == nil || j.State == Over || c.pulseDue()) {
 		all = append(all, c.pulse())
+		if j != nil && j.State != Over && c.pulseEnd() < c.pulsedUntil.Add(2*pulsePeriod) {
+			all[0].urgency = nextVisit
+		}
 	}
 	// What is unwanted may be in the way of what is wanted.
 	all = slices.Concat(all, c.removals(wanted), making)
-	all = slices.DeleteFunc(all, func(e errand) bool { return c.env.Now() < c.paused[e.name] })
-	return all[:min(len(all), maxErrands)]
+	return slices.DeleteFunc(all, func(e errand) bool { return c.env.Now() < c.paused[e.name] })
 }
 
 // crowdedOut returns the users who have a pilot that Slurm refuses for the number of their jobs. Their probes give way to it.
@@ -133,11 +138,15 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		if h.row.Phase == going && (p.row.Ending == nil || !p.settled()) || p.row.Status.Unheard != "" && p.row.Ending == nil {
 			wanted[p.receiptKey()] = true
 		}
-		if p.settled() {
+		if p.settled() || p.deferred() {
 			continue
 		}
 		wanted[p.key()] = h.row.Phase == launched || p.job() == c.view.jobs[p.key()]
 		switch j := p.job(); {
+		case j == nil && h.queued():
+			if h.unclaimed() && p.latest == nil {
+				errands = append(errands, c.book.submitQueued(p))
+			}
 		case j == nil && h.row.Phase == launched:
 			errands = append(errands, submit(c.book.pilot(p), p.submitted, busyPeriod))
 		case j != nil && j.State == Running:
@@ -161,15 +170,31 @@ func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
 			// Slurm keeps a reservation for as long as it has a job, whose label adds a piece to its own.
 			inUse[j.Label[:max(0, strings.LastIndex(j.Label, "-"))]] = true
 		default:
-			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j) }})
+			e := errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j) }}
+			if strings.HasPrefix(j.Label, probePrefix) {
+				e.urgency = nextVisit
+			}
+			errands = append(errands, e)
 		}
 	}
 	for _, r := range inOrder(c.view.reservations) {
 		if !wanted[jobKey{label: r.Label}] && !inUse[r.Label] {
-			errands = append(errands, errand{name: "unreserve " + r.Label, do: func(s Slurm) error { return s.Unreserve(r.Label) }})
+			e := errand{name: "unreserve " + r.Label, do: func(s Slurm) error { return s.Unreserve(r.Label) }}
+			if c.isReplaced(r) {
+				e.urgency = nextLull
+			}
+			errands = append(errands, e)
 		}
 	}
 	return errands
+}
+
+// isReplaced reports whether an unwanted reservation is far off, and of a workflow that has moved on to another which stands.
+func (c *clerk) isReplaced(r *Reservation) bool {
+	word, _, _ := strings.Cut(r.Label, "-")
+	job, _ := strconv.ParseUint(word, 10, 64) // No workflow has the id 0.
+	h := c.book.standing[job]
+	return c.canAwaitLull(r.From) && h != nil && h.row.Committed.GetReservation() != nil && h.stands(h.row.Committed.Reservation)
 }
 
 func (v *view) hasMoreThanPulse() bool {

@@ -13,7 +13,7 @@ type spare struct {
 
 // spare keeps the reservation of a hold that is being given up, if the parent may ask for it.
 func (b *book) spare(h *hold) {
-	if h.fallback != nil && h.row.Committed != nil {
+	if h.fallback != nil && h.row.Committed.GetReservation() != nil {
 		b.spared[h.id.Job] = spare{h.label(h.row.Committed.Reservation), core.Time(h.fallback.Until)}
 	}
 }

@@ -29,19 +29,29 @@ func (b *book) stepCommitted(h *hold) {
 		b.launch(h)
 	}
 	// Only a scan that began after the reservation was saved proves that no crash took it.
-	switch seen := h.seen[r.Number]; {
+	switch seen := h.seen[r.GetNumber()]; {
+	case h.queued():
+		if row.Kept != row.Committed.Revision && h.atGate() {
+			b.keep(h)
+		}
 	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh() || row.Kept == 0 && !h.hasPassed(r):
 	case b.view.at >= seen.Add(saveTime) || h.atGate():
-		row.Kept, r.Higher = row.Committed.Revision, nil
-		h.save()
-		b.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED, Job: h.id.Job, Attempt: h.id.Number, Revision: row.Kept})
-	case b.reached(h, seen.Add(saveTime)):
+		r.Higher = nil
+		b.keep(h)
+	case b.reached(h, seen.Add(saveTime)) && !b.canAwaitLull(core.Time(r.From)):
 		b.hurry = true
 	}
 	b.reached(h, h.trimDue())
 	if !b.reached(h, h.start().Add(-core.ArmAhead)) && h.atGate() {
-		b.line.due = append(b.line.due, h.id.Job)
+		b.line.reviewSoon(h.id.Job)
 	}
+}
+
+// keep lets the parent promise the committed start.
+func (b *book) keep(h *hold) {
+	h.row.Kept = h.row.Committed.Revision
+	h.save()
+	b.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED, Job: h.id.Job, Attempt: h.id.Number, Revision: h.row.Kept})
 }
 
 // answerTrouble keeps the start if it can.
@@ -77,34 +87,9 @@ type trouble struct {
 // troubleAtGate returns the zero trouble if there is none.
 func (b *book) troubleAtGate(h *hold) trouble {
 	for _, p := range h.pieces {
-		j, t := p.job(), trouble{piece: p}
-		if j != nil {
-			t.node = j.First
+		if t := b.troubleWith(p); t.why != "" {
+			return t
 		}
-		switch {
-		case p.row.Ending.GetDetail() != "" && b.viewed <= p.scansBefore && !b.reached(h, h.start().Add(-leastLeadTime)):
-			continue // The next scan may show that a crash of Slurm has lost its job.
-		case p.row.Ending.GetDetail() != "":
-			lost := j == nil || p.submissions > 1
-			t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && (lost || b.view.Prologs > 0) && p.row.Retries == 0
-		case b.hangs(p):
-			t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
-		case j != nil && j.Requeued && j.State < Running:
-			t = trouble{why: fmt.Sprintf("Slurm requeued its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: true}
-		case j == nil || j.State != Over && j.Verdict == 0:
-			continue
-		case j.Verdict != 0:
-			t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: b.fresh()}
-		case j.First == "":
-			t.why = fmt.Sprintf("Slurm failed its job %d without starting it (%s)", j.ID, j.Reason)
-		case j.ExitCode == pilot.ExitLost:
-			t.why, t.passing = fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, j.First), b.fresh()
-		case j.ExitCode == pilot.ExitNoFolder:
-			t.why = fmt.Sprintf("its Slurm job %d could not make a temporary folder on %s", j.ID, j.First)
-		default:
-			t.why = fmt.Sprintf("its Slurm job %d exited with code %d before the start: is tutti installed on %s?", j.ID, j.ExitCode, j.First)
-		}
-		return t
 	}
 	// The parent gives up at the start deadline, and would have no better reason.
 	if h.atGate() && !b.reached(h, h.start().Add(core.StartWindow)) || !b.reached(h, h.start().Add(core.StartDeadline-callGap/4)) {
@@ -113,12 +98,44 @@ func (b *book) troubleAtGate(h *hold) trouble {
 	return h.lateness()
 }
 
+// troubleWith returns the zero trouble unless a pilot that has not had go is lost.
+func (b *book) troubleWith(p *piece) trouble {
+	h, j, t := p.hold, p.job(), trouble{piece: p}
+	if j != nil {
+		t.node = j.First
+	}
+	switch {
+	case p.row.Ending.GetDetail() != "" && b.viewed <= p.scansBefore && !b.reached(h, h.start().Add(-leastLeadTime)):
+		return trouble{} // The next scan may show that a crash of Slurm has lost its job.
+	case p.row.Ending.GetDetail() != "":
+		lost := j == nil || p.submissions > 1
+		t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && (lost || b.view.Prologs > 0) && p.row.Retries == 0
+	case b.hangs(p):
+		t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
+	case j != nil && j.Requeued && j.State < Running:
+		t = trouble{why: fmt.Sprintf("Slurm requeued its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: true}
+	case j == nil || j.State != Over && j.Verdict == 0:
+		return trouble{}
+	case j.Verdict != 0:
+		t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: b.fresh()}
+	case j.First == "":
+		t.why = fmt.Sprintf("Slurm failed its job %d without starting it (%s)", j.ID, j.Reason)
+	case j.ExitCode == pilot.ExitLost:
+		t.why, t.passing = fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, j.First), b.fresh()
+	case j.ExitCode == pilot.ExitNoFolder:
+		t.why = fmt.Sprintf("its Slurm job %d could not make a temporary folder on %s", j.ID, j.First)
+	default:
+		t.why = fmt.Sprintf("its Slurm job %d exited with code %d before the start: is tutti installed on %s?", j.ID, j.ExitCode, j.First)
+	}
+	return t
+}
+
 // lateness says what a hold was still waiting for at its start time.
 func (h *hold) lateness() trouble {
 	if why := h.obstacleTo(h.row.Part); why != "" {
 		return trouble{why: why}
 	}
-	if err := h.refused[h.row.Committed.Reservation.Number]; err != nil {
+	if err := h.refused[h.row.Committed.Reservation.GetNumber()]; err != nil {
 		return trouble{why: "Slurm refused its reservation: " + err.Error()}
 	}
 	if len(h.abandoned) > 0 {
@@ -159,14 +176,17 @@ func (b *book) launch(h *hold) {
 
 func (b *book) newPiece(h *hold, index int) *rows.BridgeHold_Piece {
 	return &rows.BridgeHold_Piece{
-		Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
+		Token:  b.newToken(),
 		Status: &wire.RunStatus{Piece: h.row.Tasks[index].Piece, Waiting: h.row.Tasks[index].Waits, Nodes: h.row.Committed.Reservation.Nodes[index]},
 	}
 }
 
+func (b *book) newToken() string { return fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()) }
+
+// ticket has a pilot be ready for a script, unless it is known to have none.
 func (p *piece) ticket() *wire.PilotTicket {
-	h, task := p.hold, p.task()
-	return &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task), NodeTimeout: int64(h.nodeTimeout())}
+	h := p.hold
+	return &wire.PilotTicket{Token: p.row.Token, Job: workflowOf(h.row.Part), HasScript: h.queued() || jobspec.RunsScript(p.task()), NodeTimeout: int64(h.nodeTimeout())}
 }
 
 func (b *book) Go(m *wire.Go) {
@@ -180,6 +200,9 @@ func (b *book) Go(m *wire.Go) {
 	b.notePilot(h, nil)
 	for _, p := range h.pieces {
 		p.chargeStageIn()
+		if arrived := p.row.Arrived; arrived != 0 {
+			p.row.Status.Idle, p.row.Arrived = p.row.Status.Idle+max(0, row.Committed.Start-arrived), 0
+		}
 	}
 	h.save()
 	b.leave(h)

@@ -69,7 +69,7 @@ func (h *hold) save() {
 
 // owns reports whether a label is of any attempt of a workflow. What an earlier one has in
 // Slurm is on its way out.
-func owns(job uint64, label string) bool { return strings.HasPrefix(label, fmt.Sprint(job, "-")) }
+func owns(job uint64, label string) bool { return strings.HasPrefix(label, labelPrefix(job)) }
 
 func (h *hold) owns(label string) bool { return owns(h.id.Job, label) }
 
@@ -100,7 +100,7 @@ func sizeOf(spec *wire.Part) (nodes int32) {
 // reservations returns those that Slurm should have.
 func (h *hold) reservations() []*reservation {
 	var all []*reservation
-	if h.row.Phase == going && !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.swept() }) {
+	if h.queued() || h.row.Phase == going && !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.swept() }) {
 		return nil
 	}
 	for _, b := range []*claim{h.row.Committed, h.row.Tentative} {
@@ -129,10 +129,16 @@ func (h *hold) mayMove() bool {
 	if row.Committed == nil || row.Tentative != nil || row.Part.FixedStart {
 		return false
 	}
-	// A crash of Slurm would kill a pilot that it had not saved, and lose what became of it.
-	return row.Phase == placed || h.atGate() && !slices.ContainsFunc(h.pieces, func(p *piece) bool {
-		return p.seen == 0 || h.view.at < p.seen.Add(saveTime)
-	})
+	return row.Phase == placed || h.atGate() && h.mayStartSoon()
+}
+
+// mayStartSoon reports whether Slurm has saved all the pilots. A crash would kill one that it had not, and lose what became of it.
+func (h *hold) mayStartSoon() bool {
+	return !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.saved() })
+}
+
+func (p *piece) saved() bool {
+	return p.seen != 0 && p.hold.view.at >= p.seen.Add(saveTime)
 }
 
 // atGate reports whether every piece could start at once, with Slurm there to serve it.

@@ -32,6 +32,9 @@ func (b *book) inspect(h *hold) {
 			p.seen = b.env.Now()
 		}
 	}
+	if h.queued() {
+		return
+	}
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) || b.isOvertaken(h) {
 			b.noteReservation(h, h.refused[r.Number])
@@ -206,8 +209,8 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 
 // dueBeside returns, by job, the starts that were planned for those that outranked a reservation.
 func dueBeside(r *reservation) map[uint64]core.Time {
-	due := make(map[uint64]core.Time, len(r.Higher))
-	for _, j := range slices.Backward(r.Higher) {
+	due := make(map[uint64]core.Time, len(r.GetHigher()))
+	for _, j := range slices.Backward(r.GetHigher()) {
 		due[j.Job] = core.Time(j.Start)
 	}
 	return due

@@ -252,7 +252,7 @@ func (c *clerk) learnEpilogs(next *view) {
 // hangs reports whether a pilot's prolog has taken so long that a second try on the spares is the better chance.
 func (b *book) hangs(p *piece) bool {
 	h, j := p.hold, p.job()
-	if j == nil || j.State != Running || !p.unprepared() || p.row.Retries > 0 || b.view.Prologs == 0 || !b.fresh() {
+	if h.queued() || j == nil || j.State != Running || !p.unprepared() || p.row.Retries > 0 || b.view.Prologs == 0 || !b.fresh() {
 		return false
 	}
 	a, now := b.view.allowance(h.row.Part), b.env.Now()

@@ -71,8 +71,16 @@ func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.lastEnd() }
 // endsTooLate reports whether Slurm would tell the script of time that it does not have, as when its start was brought forward.
 func (p *piece) endsTooLate(j *Job) bool {
 	h := p.hold
+	if h.queued() {
+		return j.End > p.lastWholeMinute(j) && h.near() && h.env.Now() < p.limitEnd()
+	}
 	asked := j.End == p.reservedEnd() || p.gaveLimit(j)
 	return asked && j.End > p.lastEnd() && h.near() && h.env.Now() < p.limitEnd()
+}
+
+// lastWholeMinute is the first end from lastEnd on that a limit alone can give, which is all that a plain account may set.
+func (p *piece) lastWholeMinute(j *Job) core.Time {
+	return j.Start.Add(wholeMinutes(p.lastEnd().Sub(j.Start)))
 }
 
 // trimDue is when the start stops waiting for Slurm to shorten its pilots' jobs.
@@ -87,12 +95,15 @@ func (h *hold) awaitsTrim() bool {
 func (p *piece) adjustLimit(j *Job) []errand {
 	switch h := p.hold; {
 	case j.Suspended:
-	case p.endsTooSoon(j) && (h.row.Phase == launched || p.gaveLimit(j)):
+	case p.endsTooSoon(j) && !h.queued() && (h.row.Phase == launched || p.gaveLimit(j)):
 		// After go this only repairs a crash of Slurm, or a suspension.
 		end := p.reservedEnd()
 		return []errand{{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}}
 	case p.endsTooLate(j):
 		end := p.lastEnd()
+		if h.queued() {
+			end = p.lastWholeMinute(j)
+		}
 		return []errand{{name: "trim " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }, pause: refusalPause}}
 	}
 	return nil

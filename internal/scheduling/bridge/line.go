@@ -22,6 +22,8 @@ type line struct {
 	// due has the jobs to look at before the next scan.
 	due    []uint64
 	quotes uint64
+	// sweepDue is set when a workflow has left, and the next scan may be far off.
+	sweepDue bool
 
 	admitted admitted
 }
@@ -40,6 +42,7 @@ type part struct {
 	// openings were last sent at openingsAt, for its partners to reserve nodes by.
 	openings   []int64
 	openingsAt core.Time
+	aim        aim
 }
 
 // An ask is answered by its deadline, with whatever is known then.
@@ -58,6 +61,10 @@ func (l *line) partFor(spec *wire.Part) *part {
 	l.useProbe(spec)
 	l.dropProbe(pt.spec)
 	pt.spec = spec
+	l.book.respecify(spec)
+	if l.queues(spec) {
+		l.reviewSoon(spec.Job)
+	}
 	return pt
 }
 
@@ -69,6 +76,8 @@ func (l *line) Watch(spec *wire.Part) {
 
 // Withdraw takes a part out of the line, unless it has a hold that may move.
 func (l *line) Withdraw(job uint64) {
+	l.book.dequeue(job)
+	l.sweepDue = true
 	if pt := l.parts[job]; pt != nil && l.book.standing[job] == nil {
 		delete(l.parts, job)
 		l.dropProbe(pt.spec)
@@ -104,6 +113,12 @@ func (l *line) Decline(m *wire.Decline) {
 func (l *line) reconsider(job uint64) {
 	if pt := l.parts[job]; pt != nil {
 		pt.told = false
+		l.reviewSoon(job)
+	}
+}
+
+func (l *line) reviewSoon(job uint64) {
+	if !slices.Contains(l.due, job) {
 		l.due = append(l.due, job)
 	}
 }
@@ -131,6 +146,9 @@ func (l *line) scanned() {
 		return
 	}
 	share := max(leastReviews, reviewWork/(1+len(l.view.Nodes)+len(l.view.Jobs))) / 2
+	if l.large() {
+		share *= int(l.view.pace() / busyPeriod)
+	}
 	left := share
 	for _, pt := range l.order[:min(len(l.order), reviewWork/leastReviews)] {
 		if left > 0 && !pt.told && l.waits(pt) {
@@ -152,6 +170,9 @@ func (l *line) waits(pt *part) bool {
 // advance does a batch of the planning that is due, and returns when there will be more.
 func (l *line) advance() core.Time {
 	now, next, budget := l.env.Now(), core.Never, batchReviews
+	if l.sweepDue && l.view != nil && l.view.pace() > idlePeriod {
+		l.sweepAdmitted()
+	}
 	l.asks = slices.DeleteFunc(l.asks, func(a ask) bool {
 		switch {
 		case now < a.deadline && l.awaitsSlurm(a.Ask):
@@ -182,7 +203,8 @@ func (l *line) awaitsSlurm(m *wire.Ask) bool {
 	if l.trouble != "" {
 		return false
 	}
-	return !l.fresh() || l.env.Now().Sub(l.view.at) > staleAfter || !l.view.covers(m.Part) || !m.Dry && l.awaitsProbe(m.Part)
+	return !l.fresh() || !l.view.covers(m.Part) ||
+		!l.queues(m.Part) && (l.env.Now().Sub(l.view.at) > staleAfter && !l.large() || !m.Dry && l.awaitsProbe(m.Part))
 }
 
 func (l *line) answer(m *wire.Ask) {
@@ -197,7 +219,9 @@ func (l *line) answer(m *wire.Ask) {
 			q.From, q.Room = append(q.From, int64(s.from)), append(q.Room, s.room)
 		}
 	}
-	if o.turn && l.view != nil {
+	if o.turn && o.queued && l.view != nil {
+		q.Growth, q.Least = l.view.noGrowth(m.Part, o.start), l.view.leastOfRanges(m.Part)
+	} else if o.turn && l.view != nil {
 		q.Overhead = int64(max(0, l.view.lead(m.Part)-l.view.longestLead()))
 		q.ClearBy = l.view.clearBy(m.Part, o.start, l.env.Now())
 		q.Growth, q.Least = l.view.growth(m.Part, o.steps), l.view.leastOfRanges(m.Part)
@@ -208,6 +232,20 @@ func (l *line) answer(m *wire.Ask) {
 		if q.Turn {
 			pt.restUntil = l.env.Now().Add(moveRest)
 		}
+	}
+}
+
+// survey tells the parent of a waiting part's openings, if they have changed.
+func (l *line) survey(pt *part) {
+	now, edges := l.env.Now(), pt.outlook.openings()
+	if pt.openingsAt != 0 && slices.Equal(edges, pt.openings) {
+		return
+	}
+	if due := pt.openingsAt.Add(openingsPeriod); now >= due {
+		pt.openings, pt.openingsAt = edges, now
+		l.link.Send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: pt.spec.Job, Edges: edges}}}}})
+	} else if h := l.book.find(pt.spec.Job, 0); h != nil {
+		l.book.wakeAt(h, due) // The next scan may be a minute off.
 	}
 }
 
@@ -223,9 +261,8 @@ func (l *line) review(pt *part) {
 	if h != nil {
 		nudge.Revision = h.row.Committed.Revision
 		worthwhile = worthwhile && h.start().Sub(pt.outlook.start) >= core.MoveGain(h.start().Sub(now))
-	} else if edges := pt.outlook.openings(); now >= pt.openingsAt.Add(openingsPeriod) && (pt.openingsAt == 0 || !slices.Equal(edges, pt.openings)) {
-		pt.openings, pt.openingsAt = edges, now
-		l.link.Send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: pt.spec.Job, Edges: edges}}}}})
+	} else {
+		l.survey(pt)
 	}
 	if worthwhile && !pt.told && now >= pt.restUntil {
 		pt.told = true

@@ -45,11 +45,28 @@ func (b *Bridge) sendTraits() {
 	}
 }
 
-// Watched and Aim have nothing to do, since Slurm has no reserved start short of a reservation.
-func (l *line) Watched()        {}
-func (l *line) Aims(*wire.Aims) {}
+// Watched takes the pilots of the parts that no longer wait out of Slurm's queue.
+func (l *line) Watched() {
+	for _, h := range l.book.inOrder() {
+		if h.unclaimed() && l.parts[h.id.Job] == nil {
+			l.book.remove(h)
+		}
+	}
+}
 
-// Rank has none either, since the order here is Slurm's.
+// Aims says when deferred pieces are needed. It reserves nothing, since Slurm has no reserved start short of a reservation.
+func (l *line) Aims(m *wire.Aims) {
+	for _, aim := range m.Parts {
+		if pt := l.parts[aim.Job]; pt != nil {
+			pt.aim.note(core.Time(aim.Start), l.env.Now())
+		}
+		if h := l.book.find(aim.Job, 0); h != nil {
+			l.book.wake(h)
+		}
+	}
+}
+
+// Rank has nothing to do, since the order here is Slurm's.
 func (b *book) Rank(*wire.Rank) {}
 
 // JobNews says of every id that it was never given out. A bridge has no jobs of its own.

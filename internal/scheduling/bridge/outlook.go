@@ -25,12 +25,15 @@ type outlook struct {
 	// start is the first of them, or zero.
 	start  core.Time
 	reason string
-	// refused is set if the part can never run.
-	refused bool
+	// refused is set if the part can never run, and queued if its pilots wait in Slurm's queue.
+	refused, queued bool
 }
 
 // openings returns the edges of the times at which there is room, as in wire.Openings.
 func (o outlook) openings() (edges []int64) {
+	if o.queued && o.start != 0 {
+		return []int64{int64(o.start)} // Another pilot can follow one that leaves.
+	}
 	for _, s := range o.steps {
 		if open := len(edges)%2 == 1; open != (s.room > 0) {
 			edges = append(edges, int64(s.from))
@@ -48,7 +51,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	if h == nil {
 		return l.lookFromLine(spec)
 	}
-	stay := outlook{turn: true, steps: []step{{h.start(), sizeOf(h.row.Part)}}, start: h.start()}
+	stay := outlook{turn: true, steps: []step{{h.start(), sizeOf(h.row.Part)}}, start: h.start(), queued: h.queued()}
 	switch {
 	case !h.mayMove() || l.obstacleTo(spec) != "":
 	case h.row.Phase == launched:
@@ -56,7 +59,7 @@ func (l *line) look(spec *wire.Part) outlook {
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), l.view.testedBy(h.row.Committed.Reservation)))
 		stay.steps[0] = step{stay.start, ownRoom}
 	case l.env.Now() >= h.staysUntil && l.book.withinLimitsNow(spec) == nil:
-		if o := l.lookAtRank(spec); o.turn {
+		if o := l.lookAtRank(spec); o.turn && (l.inLull() || !l.canAwaitLull(o.start.Add(-l.view.lead(spec)))) {
 			return o
 		}
 	}
@@ -69,7 +72,10 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return outlook{reason: jobspec.NoUrgency(l.cluster).Error(), refused: true}
 	} else if why := l.obstacleTo(spec); why != "" {
 		return outlook{reason: why}
+	} else if l.queues(spec) {
+		return l.lookAtQueue(spec)
 	}
+	l.book.dequeue(spec.Job)
 	now := l.env.Now()
 	if final, err := l.vet(spec); err != nil {
 		return outlook{reason: err.Error(), refused: final}

@@ -54,6 +54,8 @@ type piece struct {
 	timed   bool
 	// unstagedAt is the count of scans when its stage-in was first known to have failed, or zero.
 	unstagedAt uint64
+	// checkedIn is the count of the last scan in which it was checked for being in an older workflow's way.
+	checkedIn uint64
 	// failure is what came of the last try at submitting it, and submissions counts the tries that Slurm took.
 	failure     error
 	submissions int
@@ -93,10 +95,19 @@ func (p *piece) submitted(err error) {
 	}
 }
 
-func (p *piece) task() *wire.Task { return p.hold.row.Tasks[p.index] }
+// task returns an empty one until an attempt has claimed the pilot.
+func (p *piece) task() *wire.Task {
+	if p.hold.unclaimed() {
+		return &wire.Task{}
+	}
+	return p.hold.row.Tasks[p.index]
+}
 
 func (p *piece) key() jobKey {
 	row := p.hold.row
+	if p.hold.queued() {
+		return jobKey{p.row.Label, row.Part.User}
+	}
 	return jobKey{fmt.Sprint(p.hold.label(row.Committed.Reservation), "-", p.row.Status.Piece, strings.Repeat("r", int(p.row.Retries))), row.Part.User}
 }
 

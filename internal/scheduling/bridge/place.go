@@ -11,8 +11,14 @@ import (
 // Hold makes a tentative claim. The parent hears yes once its reservation stands in Slurm.
 func (b *book) Hold(m *wire.Hold) {
 	h, made := b.find(m.Part.Job, m.Attempt), &claim{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
+	atGate := false
 	switch {
 	case b.obstacleTo(m.Part) != "":
+	case h == nil && b.queues(m.Part):
+		if b.standing[m.Part.Job] == nil && len(m.Tasks) == len(m.Part.Pieces) {
+			h = b.claimPilots(m)
+			atGate = h != nil
+		}
 	case h == nil && b.standing[m.Part.Job] == nil && !b.crowded(m.Part) && (b.unreaped == nil || m.FallsBack) && len(m.Tasks) == len(m.Part.Pieces):
 		made.Reservation = b.reserve(m)
 		if made.Reservation != nil {
@@ -21,7 +27,7 @@ func (b *book) Hold(m *wire.Hold) {
 		}
 	case h == nil || !h.mayMove() || core.Time(m.Start) >= h.start():
 	case h.row.Phase == launched:
-		made.Reservation = h.row.Committed.Reservation
+		made.Reservation, atGate = h.row.Committed.Reservation, true
 	default:
 		made.Reservation = b.reserve(m)
 		if made.Reservation != nil {
@@ -29,13 +35,13 @@ func (b *book) Hold(m *wire.Hold) {
 		}
 	}
 	b.line.reconsider(m.Part.Job)
-	if made.Reservation == nil {
+	if made.Reservation == nil && !atGate {
 		b.sendHeld(&wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision})
 		return
 	}
 	h.row.Tentative, h.owesHeld = made, true
 	h.save()
-	if h.row.Phase == launched {
+	if atGate {
 		b.answerHold(h, true)
 	}
 	b.wake(h)
@@ -174,11 +180,14 @@ func (b *book) Abort(m *wire.Abort) {
 func (b *book) dropTentative(h *hold) {
 	b.answerHold(h, false)
 	h.row.Tentative = nil
-	if h.row.Committed == nil {
-		b.remove(h)
-	} else {
+	switch {
+	case h.row.Committed != nil:
 		h.save()
 		b.wake(h)
+	case h.queued():
+		b.unclaim(h)
+	default:
+		b.remove(h)
 	}
 	if !b.link.Up() {
 		// Only the next session can say whether it still waits.

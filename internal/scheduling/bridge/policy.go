@@ -59,7 +59,7 @@ const (
 	suspectLife = time.Hour
 
 	// maxHolds bounds the holds that wait for their starts, and maxProbes one user's jobs that show priorities.
-	maxHolds  = 128
+	maxHolds  = 256
 	maxProbes = 16
 	// The bridge makes its own plans for the first maxGuesses jobs, and for as many more that lack a sound one.
 	maxGuesses = 32

@@ -44,8 +44,12 @@ func jobFor(spec *wire.Part, piece *tuttiv1.Piece) Submission {
 	}
 }
 
+const probePrefix = "rank-"
+
 // payer begins the labels of the probes that are under the same limits.
-func (s Submission) payer() string { return "rank-" + digest(s.User, s.Account, s.Partition, s.QOS) }
+func (s Submission) payer() string {
+	return probePrefix + digest(s.User, s.Account, s.Partition, s.QOS)
+}
 
 func payerOf(key jobKey) string {
 	return key.label[:max(0, strings.LastIndex(key.label, "-"))] + key.user

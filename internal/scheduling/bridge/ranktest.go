@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -56,7 +57,11 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 	}
 	h.test.replanned = h.stands(r) && (h.test.replanned || h.seen[r.Number] != 0 && v.replanned)
 	// Like a job that backfill starts, a piece whose nodes are free need only keep clear of the plans that there are.
-	over := h.test.replanned || v.at >= min(core.Time(r.Chosen).Add(patience), core.Time(r.From).Add(-launchAhead))
+	since := core.Time(r.Chosen)
+	if h.row.Kept == 0 && b.large() {
+		since = cmp.Or(h.seen[r.Number], v.at) // It may have waited for a lull.
+	}
+	over := h.test.replanned || v.at >= min(since.Add(patience), core.Time(r.From).Add(-launchAhead))
 	h.test.passed = over && v.testedBy(r) <= v.at
 	return b.delayedBy(h, r)
 }

@@ -20,11 +20,15 @@ func (h *hold) toMake(r *reservation) Reservation {
 
 func reserve(h *hold, r *reservation) errand {
 	user, made := h.row.Part.User, h.toMake(r)
-	return errand{
+	e := errand{
 		name: "reserve " + made.Label,
 		do:   func(s Slurm) error { return s.Reserve(made, user) },
 		done: func(err error) { h.refused[r.Number] = err },
 	}
+	if h.row.Kept == 0 && h.canAwaitLull(made.From) {
+		e.urgency = nextLull // Nothing has been promised yet.
+	}
+	return e
 }
 
 // twin returns the errand, if one is needed, that keeps admins' reservations off a hold that has moved. Slurm lets
@@ -43,7 +47,7 @@ func twin(h *hold, wanted map[jobKey]bool) []errand {
 	if slices.ContainsFunc(nodes, func(n int32) bool { return slices.ContainsFunc(h.view.occupancies[n], inTheWay) }) {
 		return nil
 	}
-	return []errand{{name: "reserve " + made.Label, do: func(s Slurm) error { return s.Reserve(made, user) }, pause: saveTime}}
+	return []errand{{name: "reserve " + made.Label, do: func(s Slurm) error { return s.Reserve(made, user) }, pause: saveTime, urgency: nextLull}}
 }
 
 // narrow returns the errand, if one is needed, that frees the nodes which pieces have given back, or have left before their siblings.

@@ -67,7 +67,7 @@ func TestOnePartnerLeavesHoldsForTheOthers(t *testing.T) {
 			held[part.Home]++
 		}
 	}
-	if held[1] != 32 || held[2] != 16 {
+	if held[1] != maxHolds/4 || held[2] != maxHolds/8 {
 		t.Errorf("the partners have %v", held)
 	}
 }

@@ -2,7 +2,13 @@ package bridge
 
 import "slices"
 
-func (p *piece) size() int32 { return p.hold.row.Part.Pieces[p.index].Nodes }
+func (p *piece) size() int32 {
+	h := p.hold
+	if h.unclaimed() && h.view != nil {
+		return h.view.least(h.row.Part.Pieces[p.index])
+	}
+	return h.row.Part.Pieces[p.index].Nodes
+}
 
 // candidates returns the nodes that are reserved for a piece and in service, less as many of its owner's suspects as it can spare.
 func (b *book) candidates(p *piece) []int32 {
@@ -39,7 +45,7 @@ func (b *book) pilot(p *piece) Submission {
 // retry gives a piece another pilot in the same reservation, if that could fare better and come in time.
 func (b *book) retry(t trouble) bool {
 	p := t.piece
-	if p == nil || b.view == nil || p.hold.start().Sub(b.env.Now()) < leastLeadTime || int(p.row.Retries) > min(1, b.view.Prologs) {
+	if p == nil || p.hold.queued() || b.view == nil || p.hold.start().Sub(b.env.Now()) < leastLeadTime || int(p.row.Retries) > min(1, b.view.Prologs) {
 		return false
 	}
 	h := p.hold

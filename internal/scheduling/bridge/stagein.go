@@ -23,7 +23,7 @@ func stageTime(spec *wire.Part) (longest time.Duration) {
 // isToStage reports whether the piece has a prepare command that has yet to succeed.
 func (p *piece) isToStage() bool {
 	staging := p.latest.GetStaging()
-	return p.hold.row.Phase == launched && p.task().PrepareLimit > 0 && (!staging.GetOver() || staging.Trouble != "")
+	return p.hold.row.Phase == launched && p.hold.row.Committed != nil && p.task().PrepareLimit > 0 && (!staging.GetOver() || staging.Trouble != "")
 }
 
 // beginStageIn returns the order for it.

@@ -159,6 +159,12 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 	}
 	for _, pt := range parts {
 		pt.wire.StopsWithin = stopsWithin(spec)
+		if script := pieces[pt.pieces[0]].Script; pt.link.cluster.Slurm != nil {
+			pt.wire.Name = spec.Name
+			if script != nil {
+				pt.wire.Gid = script.Gid
+			}
+		}
 		if longest := int64(core.DurationOf(jobspec.LongestLimit(spec))); spec.Deadline != 0 || longest > pt.wire.Limit {
 			pt.wire.Longest = longest
 		}

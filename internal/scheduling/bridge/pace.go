@@ -1,0 +1,126 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// A scan of a large cluster costs a second of CPU, and any change to a reservation ends backfill's pass for everyone.
+// So there the bridge scans seldom unless a pilot is starting or ending. It changes far-off reservations in batches,
+// each in the lull just after a pass. A plain account always asks seldom. journal/a-cheaper-bridge.md has the figures.
+
+const (
+	// A cluster is left alone for restPerItem for each job and node that a scan lists, up to longestRest.
+	restPerItem = 700 * time.Microsecond
+	longestRest = 20 * time.Second
+	// quietPeriod is the same for a plain account.
+	quietPeriod = time.Minute
+	// Backfill gets through a queue of up to shortQueue before it lets any change in.
+	shortQueue = 1000
+	// lullTime is how long after a scan that shows a new pass the next is taken not to begin.
+	lullTime = 8 * time.Second
+)
+
+// An urgency says how long an errand can wait on a large cluster.
+type urgency uint8
+
+const (
+	atOnce urgency = iota
+	nextVisit
+	nextLull
+)
+
+// pace returns the time between scans while no pilot is starting or ending.
+func (v *view) pace() time.Duration {
+	if v.Unprivileged {
+		return quietPeriod
+	}
+	return min(longestRest, time.Duration(len(v.Jobs)+len(v.Nodes))*restPerItem)
+}
+
+// large reports whether the cluster is one on which the bridge saves its work up.
+func (s *shared) large() bool {
+	return s.view != nil && !s.view.Unprivileged && s.view.pace() > 2*busyPeriod
+}
+
+// inLull reports whether a change to a reservation is unlikely to cut a pass short.
+func (s *shared) inLull() bool {
+	return !s.large() || len(s.view.queue) <= shortQueue || s.env.Now() < s.lullUntil
+}
+
+// betweenLulls is the longest that one is waited for.
+func (v *view) betweenLulls() time.Duration { return 2 * (v.Cycle + passTime) }
+
+// canAwaitLull reports whether a reservation that begins at some time need not be made before the next lull.
+func (s *shared) canAwaitLull(from core.Time) bool {
+	return s.large() && from > s.env.Now().Add(2*s.view.betweenLulls())
+}
+
+// noteLull follows a scan. One in the middle of a pass shows fewer plans than there were.
+func (c *clerk) noteLull() {
+	v := c.view
+	c.plans = max(len(v.starts), c.plans*7/8)
+	if v.replanned && len(v.starts) >= c.plans*9/10 || c.back >= c.lullUntil.Add(v.betweenLulls()) {
+		c.lullUntil = c.back.Add(lullTime)
+	}
+}
+
+// timely returns the errands for a visit now, which are none if all can wait. Due says that a scan is.
+func (c *clerk) timely(all []errand, due bool) []errand {
+	if !c.large() {
+		return all[:min(len(all), maxErrands)]
+	}
+	all = slices.DeleteFunc(all, func(e errand) bool { return e.urgency == nextLull && !c.inLull() })
+	if !due && !slices.ContainsFunc(all, func(e errand) bool { return e.urgency != nextVisit }) {
+		return nil
+	}
+	return all[:min(len(all), maxHolds)]
+}
+
+func (c *clerk) period() time.Duration {
+	idle := len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() && c.fence.clearSince == 0
+	switch {
+	case c.view != nil && c.view.Unprivileged && c.trouble != "" && !c.watchesClosely():
+		return idlePeriod
+	case c.view != nil && c.trouble == "" && (c.view.Unprivileged || c.large()) && !c.watchesClosely():
+		if idle {
+			return max(idlePeriod, c.view.pace())
+		}
+		return c.view.pace()
+	case idle:
+		return max(idlePeriod, c.rest)
+	}
+	return max(busyPeriod, c.rest)
+}
+
+// watchesClosely reports whether a start or an end waits for news from Slurm, or a part for its partition's description.
+func (c *clerk) watchesClosely() bool {
+	for _, h := range c.book.holds { //nolint:gocritic // Any will do.
+		if h.awaitsScan() {
+			return true
+		}
+	}
+	return c.state.Fenced || slices.ContainsFunc(c.namedPartitions(), func(name string) bool { return c.view.partitions[name] == nil })
+}
+
+func (h *hold) awaitsScan() bool {
+	now, row := h.env.Now(), h.row
+	switch {
+	case len(h.abandoned) > 0, row.Phase == launched && row.Committed != nil && (!h.queued() || now >= h.start().Add(-idlePeriod)):
+		return true
+	case row.Phase == placed:
+		r := h.untested()
+		return r != nil && (!h.canAwaitLull(core.Time(r.From)) || h.owesHeld && now >= core.Time(r.Chosen).Add(moveTestTime-pulsePeriod))
+	}
+	return slices.ContainsFunc(h.pieces, func(p *piece) bool {
+		switch status := p.row.Status; {
+		case row.Phase == launched:
+			return p.latest != nil && p.silence() < callGap && (!p.saved() || p.row.Ending != nil)
+		case status.Ended != 0:
+			return status.Fence != 0 && now < core.Time(status.Ended).Add(quietPeriod) || status.Unheard != "" && now < core.Time(status.Ended).Add(2*goneAfter)
+		}
+		return p.row.Ending != nil || p.kill() != 0 || p.latest.GetKill() != 0 || p.latest.GetMissing() != "" || p.silence() >= callGap
+	})
+}
