@@ -181,3 +181,14 @@ func (c *Client) cancel(ctx context.Context, request *tuttiv1.CancelRequest) (*t
 	response, err := call(ctx, s, writes, api.Cancel, request)
 	return response.GetJob(), err
 }
+
+// Retry submits again a job that did not complete, or the tasks of a finished array that did not. It returns the
+// new job, which is the same however often it is called. A limit that is not zero replaces every piece's.
+func (c *Client) Retry(ctx context.Context, id uint64, limit time.Duration) (*tuttiv1.Summary, error) {
+	s, err := c.forJob(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := call(ctx, s, writes, api.Retry, &tuttiv1.RetryRequest{Id: id, Limit: limit.Seconds()})
+	return response.GetJob(), err
+}

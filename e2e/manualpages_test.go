@@ -29,6 +29,7 @@ var readings = map[string]reading{
 
 	"docs/services.md": {tag: "redis"},
 	"docs/training.md": {tag: "workflowtools"},
+	"docs/python.md":   {tag: "python", notRun: map[string]string{"pip install": "the step that runs this test has installed it"}},
 	"docs/checkpoints.md": {
 		// The model saves when it is warned, and ends when it finds what it saved.
 		before: `printf '%s\n' '#!/bin/sh' 'trap "touch saved; exit" USR1' '[ -e saved ] && exec touch resumed' 'sleep 60 & wait' > model; chmod +x model`,

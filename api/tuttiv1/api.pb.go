@@ -465,7 +465,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // By says what has a line of its own.
@@ -519,7 +519,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Partner_State int32
@@ -572,7 +572,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -927,7 +927,9 @@ type Array struct {
 	// Indices are numbers and ranges with optional steps, as "0-99:2,150".
 	Indices string `protobuf:"bytes,1,opt,name=indices,proto3" json:"indices,omitempty"`
 	// Throttle is the most tasks that may run at once. Zero means no limit.
-	Throttle      int32 `protobuf:"varint,2,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	Throttle int32 `protobuf:"varint,2,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	// Whole has the indices of the array that this one runs some of again. Scripts are told its count and bounds.
+	Whole         string `protobuf:"bytes,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *Array) GetThrottle() int32 {
 		return x.Throttle
 	}
 	return 0
+}
+
+func (x *Array) GetWhole() string {
+	if x != nil {
+		return x.Whole
+	}
+	return ""
 }
 
 // Dependency waits for the end of a job, workflow or array, on any scheduler.
@@ -2440,7 +2449,9 @@ type Job struct {
 	FalseStarts uint32 `protobuf:"varint,8,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Asked is set if the summary has choices. It has the pieces as they were submitted, with
 	// their scripts for the owner or an admin, and the spec has the present choice.
-	Asked         []*Piece `protobuf:"bytes,80,rep,name=asked,proto3" json:"asked,omitempty"`
+	Asked []*Piece `protobuf:"bytes,80,rep,name=asked,proto3" json:"asked,omitempty"`
+	// AskedLimit goes with it. It is the limit of those that have none of their own.
+	AskedLimit    float64 `protobuf:"fixed64,81,opt,name=asked_limit,json=askedLimit,proto3" json:"asked_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2536,6 +2547,13 @@ func (x *Job) GetAsked() []*Piece {
 		return x.Asked
 	}
 	return nil
+}
+
+func (x *Job) GetAskedLimit() float64 {
+	if x != nil {
+		return x.AskedLimit
+	}
+	return 0
 }
 
 // PieceRun is one piece's part in the current attempt.
@@ -3075,6 +3093,201 @@ func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
 	return nil
 }
 
+type RouteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spec          *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteRequest) Reset() {
+	*x = RouteRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteRequest) ProtoMessage() {}
+
+func (x *RouteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
+func (*RouteRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RouteRequest) GetSpec() *JobSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+type RouteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Scheduler is the number of the one that takes the job.
+	Scheduler int32 `protobuf:"varint,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	// Key is a new one. A first try with it may have fresh_key, and every try by its first sender may have sought.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteResponse) Reset() {
+	*x = RouteResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteResponse) ProtoMessage() {}
+
+func (x *RouteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
+func (*RouteResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RouteResponse) GetScheduler() int32 {
+	if x != nil {
+		return x.Scheduler
+	}
+	return 0
+}
+
+func (x *RouteResponse) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type RetryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Limit, unless it is zero, replaces the time limit of every piece.
+	Limit         float64 `protobuf:"fixed64,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryRequest) Reset() {
+	*x = RetryRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryRequest) ProtoMessage() {}
+
+func (x *RetryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
+func (*RetryRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RetryRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RetryRequest) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type RetryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryResponse) Reset() {
+	*x = RetryResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryResponse) ProtoMessage() {}
+
+func (x *RetryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
+func (*RetryResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RetryResponse) GetJob() *Summary {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type PlanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -3084,7 +3297,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3309,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3322,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -3137,7 +3350,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3362,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3375,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -3218,7 +3431,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3443,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3456,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -3269,7 +3482,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3494,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3507,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -3327,7 +3540,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3552,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3565,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -3415,7 +3628,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3640,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3653,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -3469,7 +3682,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3694,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3707,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -3515,7 +3728,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3740,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3753,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -3583,7 +3796,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3808,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3821,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Details) GetId() uint64 {
@@ -3712,7 +3925,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3937,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3950,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Paths) GetDir() string {
@@ -3797,7 +4010,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +4022,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4035,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -3855,7 +4068,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4080,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4093,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -3929,7 +4142,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4154,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4167,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -4066,7 +4279,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4291,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4304,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -4137,7 +4350,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4362,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4375,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -4274,7 +4487,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4499,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4512,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -4332,7 +4545,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4557,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4570,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -4397,7 +4610,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4622,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4635,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -4456,7 +4669,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4681,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4694,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -4560,7 +4773,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4785,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4798,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -4624,7 +4837,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4636,7 +4849,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4649,7 +4862,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EventsRequest) GetAfter() string {
@@ -4688,7 +4901,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4913,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4926,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EventsResponse) GetEvents() []*JobEvent {
@@ -4770,7 +4983,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4995,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +5008,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *JobEvent) GetNumber() uint64 {
@@ -4890,7 +5103,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5115,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5128,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -4957,7 +5170,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5182,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5195,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -5037,7 +5250,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5262,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5275,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -5086,7 +5299,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5311,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5324,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -5157,7 +5370,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5382,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5395,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type NodesResponse struct {
@@ -5210,7 +5423,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5435,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5448,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5317,7 +5530,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5542,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5555,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -5428,7 +5641,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5440,7 +5653,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5453,7 +5666,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -5506,7 +5719,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5731,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5744,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -5550,7 +5763,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5775,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5788,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Window) GetName() string {
@@ -5626,7 +5839,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5851,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5864,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -5685,7 +5898,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +5910,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +5923,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -5746,7 +5959,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +5971,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +5984,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Reservation) GetName() string {
@@ -5867,7 +6080,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +6092,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +6105,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -5955,7 +6168,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6180,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6193,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -6008,7 +6221,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6233,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6246,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -6127,7 +6340,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6352,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6365,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -6175,7 +6388,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6400,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6413,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -6238,7 +6451,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6463,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6476,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6332,7 +6545,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6344,7 +6557,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6357,7 +6570,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -6424,7 +6637,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +6649,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +6662,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Partner) GetName() string {
@@ -6525,7 +6738,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6537,7 +6750,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6550,7 +6763,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -6589,7 +6802,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6601,7 +6814,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6614,7 +6827,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -6734,7 +6947,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6746,7 +6959,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6759,7 +6972,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -6820,7 +7033,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6832,7 +7045,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6845,7 +7058,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -6864,7 +7077,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6876,7 +7089,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6889,7 +7102,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -6916,7 +7129,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6928,7 +7141,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6941,7 +7154,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Standing) GetAccount() string {
@@ -7000,7 +7213,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7012,7 +7225,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7025,7 +7238,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -7070,7 +7283,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7082,7 +7295,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7095,7 +7308,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -7138,7 +7351,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7150,7 +7363,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7201,7 +7414,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7213,7 +7426,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7277,7 +7490,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7289,7 +7502,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7302,7 +7515,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -7344,7 +7557,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +7569,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7582,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -7398,7 +7611,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7410,7 +7623,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7423,7 +7636,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -7460,7 +7673,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7472,7 +7685,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7485,7 +7698,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -7522,7 +7735,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7534,7 +7747,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7547,7 +7760,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -7614,10 +7827,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
 	"\bStaleTry\x12\x1a\n" +
-	"\brefusals\x18\x01 \x01(\rR\brefusals\"=\n" +
+	"\brefusals\x18\x01 \x01(\rR\brefusals\"S\n" +
 	"\x05Array\x12\x18\n" +
 	"\aindices\x18\x01 \x01(\tR\aindices\x12\x1a\n" +
-	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\x99\x02\n" +
+	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\tR\x05whole\"\x99\x02\n" +
 	"\n" +
 	"Dependency\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tutti.v1.Dependency.KindR\x04kind\x12\x10\n" +
@@ -7771,7 +7985,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06latest\x18\x02 \x01(\x01R\x06latest\"C\n" +
 	"\bPieceUse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
-	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\xc3\x02\n" +
+	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\xe4\x02\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -7781,7 +7995,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xb6\x03\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\x12\x1f\n" +
+	"\vasked_limit\x18Q \x01(\x01R\n" +
+	"askedLimit\"\xb6\x03\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -7831,7 +8047,17 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
 	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\x12+\n" +
-	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"4\n" +
+	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"5\n" +
+	"\fRouteRequest\x12%\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"?\n" +
+	"\rRouteResponse\x12\x1c\n" +
+	"\tscheduler\x18\x01 \x01(\x05R\tscheduler\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"4\n" +
+	"\fRetryRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x01R\x05limit\"4\n" +
+	"\rRetryResponse\x12#\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"4\n" +
 	"\vPlanRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xc9\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
@@ -8235,11 +8461,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
 	"\x12\x10\n" +
-	"\fCAUSE_CAPPED\x10\v2\xcb\n" +
-	"\n" +
+	"\fCAUSE_CAPPED\x10\v2\xbf\v\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
-	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
+	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x128\n" +
+	"\x05Route\x12\x16.tutti.v1.RouteRequest\x1a\x17.tutti.v1.RouteResponse\x128\n" +
+	"\x05Retry\x12\x16.tutti.v1.RetryRequest\x1a\x17.tutti.v1.RetryResponse\x125\n" +
 	"\x04Plan\x12\x15.tutti.v1.PlanRequest\x1a\x16.tutti.v1.PlanResponse\x122\n" +
 	"\x03Get\x12\x14.tutti.v1.GetRequest\x1a\x15.tutti.v1.GetResponse\x125\n" +
 	"\x04List\x12\x15.tutti.v1.ListRequest\x1a\x16.tutti.v1.ListResponse\x12>\n" +
@@ -8274,7 +8501,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -8308,66 +8535,70 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*SubmitResponse)(nil),             // 29: tutti.v1.SubmitResponse
 	(*SubmitBatchRequest)(nil),         // 30: tutti.v1.SubmitBatchRequest
 	(*SubmitBatchResponse)(nil),        // 31: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 32: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 33: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 34: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 35: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 36: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 37: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 38: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 39: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 40: tutti.v1.Details
-	(*Paths)(nil),                      // 41: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 42: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 43: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 44: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 45: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 46: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 47: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 48: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 49: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 50: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 51: tutti.v1.HistoryResponse
-	(*EventsRequest)(nil),              // 52: tutti.v1.EventsRequest
-	(*EventsResponse)(nil),             // 53: tutti.v1.EventsResponse
-	(*JobEvent)(nil),                   // 54: tutti.v1.JobEvent
-	(*Expired)(nil),                    // 55: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 56: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 57: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 58: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 59: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 60: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 61: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 62: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 63: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 64: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 65: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 66: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 67: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 68: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 69: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 70: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 71: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 72: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 73: tutti.v1.Offer
-	(*Terms)(nil),                      // 74: tutti.v1.Terms
-	(*Partner)(nil),                    // 75: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 76: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 77: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 78: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 79: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 80: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 81: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 82: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 83: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 84: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 85: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 86: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 87: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 88: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 89: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 90: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 91: tutti.v1.Terms.Cluster
+	(*RouteRequest)(nil),               // 32: tutti.v1.RouteRequest
+	(*RouteResponse)(nil),              // 33: tutti.v1.RouteResponse
+	(*RetryRequest)(nil),               // 34: tutti.v1.RetryRequest
+	(*RetryResponse)(nil),              // 35: tutti.v1.RetryResponse
+	(*PlanRequest)(nil),                // 36: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 37: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 38: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 39: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 40: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 41: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 42: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 43: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 44: tutti.v1.Details
+	(*Paths)(nil),                      // 45: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 46: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 47: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 48: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 49: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 50: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 51: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 52: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 53: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 54: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 55: tutti.v1.HistoryResponse
+	(*EventsRequest)(nil),              // 56: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 57: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 58: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 59: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 60: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 61: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 62: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 63: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 64: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 65: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 66: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 67: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 68: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 69: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 70: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 71: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 72: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 73: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 74: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 75: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 76: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 77: tutti.v1.Offer
+	(*Terms)(nil),                      // 78: tutti.v1.Terms
+	(*Partner)(nil),                    // 79: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 80: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 81: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 82: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 83: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 84: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 85: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 86: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 87: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 88: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 89: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 90: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 91: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 92: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 93: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 94: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 95: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -8381,7 +8612,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	84,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	88,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
 	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
@@ -8401,112 +8632,118 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	9,   // 28: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
 	20,  // 29: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	9,   // 30: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	85,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	9,   // 32: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	3,   // 33: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	23,  // 34: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	25,  // 35: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	20,  // 36: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	55,  // 37: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	40,  // 38: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	55,  // 39: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	14,  // 40: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	41,  // 41: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	11,  // 42: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	12,  // 43: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	12,  // 44: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	20,  // 45: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	2,   // 46: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13,  // 47: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	13,  // 48: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	20,  // 49: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	6,   // 50: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	20,  // 51: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	86,  // 52: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	16,  // 53: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	20,  // 54: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	20,  // 55: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	54,  // 56: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
-	2,   // 57: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 58: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	58,  // 59: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	61,  // 60: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	64,  // 61: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	61,  // 62: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	87,  // 63: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 64: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	64,  // 65: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 66: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	88,  // 67: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	89,  // 68: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	67,  // 69: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	67,  // 70: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	72,  // 71: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	73,  // 72: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	75,  // 73: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	90,  // 74: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	91,  // 75: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 76: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	72,  // 77: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	74,  // 78: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	73,  // 79: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	78,  // 80: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 81: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	81,  // 82: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 83: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 84: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	55,  // 85: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	55,  // 86: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 87: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	28,  // 88: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	30,  // 89: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	32,  // 90: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	34,  // 91: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	36,  // 92: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	38,  // 93: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	42,  // 94: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	76,  // 95: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	79,  // 96: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	44,  // 97: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	46,  // 98: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	48,  // 99: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	82,  // 100: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	50,  // 101: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 102: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
-	52,  // 103: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
-	56,  // 104: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	59,  // 105: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	62,  // 106: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	65,  // 107: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	70,  // 108: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	68,  // 109: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	29,  // 110: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	31,  // 111: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	33,  // 112: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	35,  // 113: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	37,  // 114: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	39,  // 115: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	43,  // 116: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	77,  // 117: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	80,  // 118: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	45,  // 119: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	47,  // 120: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	49,  // 121: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	83,  // 122: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	51,  // 123: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 124: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
-	53,  // 125: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
-	57,  // 126: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	60,  // 127: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	63,  // 128: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	66,  // 129: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	71,  // 130: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	69,  // 131: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	110, // [110:132] is the sub-list for method output_type
-	88,  // [88:110] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	89,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 32: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 33: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
+	9,   // 34: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 35: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	23,  // 36: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	25,  // 37: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 38: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	59,  // 39: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	44,  // 40: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	59,  // 41: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 42: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	45,  // 43: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 44: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 45: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 46: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 47: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 48: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 49: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 50: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 51: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 52: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 53: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	90,  // 54: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 55: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 56: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 57: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	58,  // 58: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 59: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 60: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	62,  // 61: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	65,  // 62: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	68,  // 63: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	65,  // 64: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	91,  // 65: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 66: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	68,  // 67: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 68: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	92,  // 69: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	93,  // 70: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	71,  // 71: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	71,  // 72: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	76,  // 73: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	77,  // 74: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	79,  // 75: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	94,  // 76: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	95,  // 77: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 78: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	76,  // 79: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	78,  // 80: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	77,  // 81: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	82,  // 82: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 83: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	85,  // 84: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 85: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 86: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	59,  // 87: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	59,  // 88: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 89: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	28,  // 90: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	30,  // 91: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	32,  // 92: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
+	34,  // 93: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
+	36,  // 94: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	38,  // 95: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	40,  // 96: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	42,  // 97: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	46,  // 98: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	80,  // 99: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	83,  // 100: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	48,  // 101: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	50,  // 102: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	52,  // 103: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	86,  // 104: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	54,  // 105: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	56,  // 106: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	56,  // 107: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	60,  // 108: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	63,  // 109: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	66,  // 110: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	69,  // 111: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	74,  // 112: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	72,  // 113: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	29,  // 114: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	31,  // 115: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	33,  // 116: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
+	35,  // 117: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
+	37,  // 118: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	39,  // 119: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	41,  // 120: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	43,  // 121: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	47,  // 122: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	81,  // 123: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	84,  // 124: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	49,  // 125: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	51,  // 126: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	53,  // 127: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	87,  // 128: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	55,  // 129: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	57,  // 130: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	57,  // 131: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	61,  // 132: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	64,  // 133: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	67,  // 134: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	70,  // 135: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	75,  // 136: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	73,  // 137: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	114, // [114:138] is the sub-list for method output_type
+	90,  // [90:114] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -8517,15 +8754,15 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[59].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[63].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[61].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[65].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -8537,7 +8774,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   83,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ var verbs = []verb{
 	{"release", newReleaseCommand},
 	{"settle", newSettleCommand},
 	{"requeue", newRequeueCommand},
+	{"retry", newRetryCommand},
 	{"limit", newLimitCommand},
 	{"after", newAfterCommand},
 	{"priority", newPriorityCommand},

@@ -30,6 +30,10 @@ const (
 	SchedulerSubmitProcedure = "/tutti.v1.Scheduler/Submit"
 	// SchedulerSubmitBatchProcedure is the procedure name of the Scheduler's SubmitBatch RPC.
 	SchedulerSubmitBatchProcedure = "/tutti.v1.Scheduler/SubmitBatch"
+	// SchedulerRouteProcedure is the procedure name of the Scheduler's Route RPC.
+	SchedulerRouteProcedure = "/tutti.v1.Scheduler/Route"
+	// SchedulerRetryProcedure is the procedure name of the Scheduler's Retry RPC.
+	SchedulerRetryProcedure = "/tutti.v1.Scheduler/Retry"
 	// SchedulerPlanProcedure is the procedure name of the Scheduler's Plan RPC.
 	SchedulerPlanProcedure = "/tutti.v1.Scheduler/Plan"
 	// SchedulerGetProcedure is the procedure name of the Scheduler's Get RPC.
@@ -85,6 +89,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("SubmitBatch"),
 			Procedure:  SchedulerSubmitBatchProcedure,
+		}
+	})
+	schedulerRouteSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Route"),
+			Procedure:  SchedulerRouteProcedure,
+		}
+	})
+	schedulerRetrySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Retry"),
+			Procedure:  SchedulerRetryProcedure,
 		}
 	})
 	schedulerPlanSpec = sync.OnceValue(func() connect.Spec {
@@ -235,6 +253,10 @@ type SchedulerClient interface {
 	Submit(context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error)
 	// SubmitBatch submits jobs in order. Each is taken or refused by itself.
 	SubmitBatch(context.Context, *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error)
+	// Route says where to send a job, and draws a key for it. Any replica of any scheduler answers it, even with no leader.
+	Route(context.Context, *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error)
+	// Retry submits again a job that did not complete, or the tasks of a finished array that did not. Repeating it gives the same new job.
+	Retry(context.Context, *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error)
 	// Plan says when a job would start, and saves nothing.
 	Plan(context.Context, *tuttiv1.PlanRequest) (*tuttiv1.PlanResponse, error)
 	// Get describes one job, finished or not.
@@ -310,6 +332,10 @@ type SchedulerHandler interface {
 	Submit(context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error)
 	// SubmitBatch submits jobs in order. Each is taken or refused by itself.
 	SubmitBatch(context.Context, *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error)
+	// Route says where to send a job, and draws a key for it. Any replica of any scheduler answers it, even with no leader.
+	Route(context.Context, *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error)
+	// Retry submits again a job that did not complete, or the tasks of a finished array that did not. Repeating it gives the same new job.
+	Retry(context.Context, *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error)
 	// Plan says when a job would start, and saves nothing.
 	Plan(context.Context, *tuttiv1.PlanRequest) (*tuttiv1.PlanResponse, error)
 	// Get describes one job, finished or not.
@@ -359,6 +385,8 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 	server.Register(
 		connect.Method{Spec: schedulerSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: schedulerSubmitBatchSpec(), Handler: adapter.submitBatch},
+		connect.Method{Spec: schedulerRouteSpec(), Handler: adapter.route},
+		connect.Method{Spec: schedulerRetrySpec(), Handler: adapter.retry},
 		connect.Method{Spec: schedulerPlanSpec(), Handler: adapter.plan},
 		connect.Method{Spec: schedulerGetSpec(), Handler: adapter.get},
 		connect.Method{Spec: schedulerListSpec(), Handler: adapter.list},
@@ -406,6 +434,14 @@ func (UnimplementedSchedulerHandler) Submit(context.Context, *tuttiv1.SubmitRequ
 
 func (UnimplementedSchedulerHandler) SubmitBatch(context.Context, *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.SubmitBatch is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Route(context.Context, *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Route is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Retry(context.Context, *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Retry is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) Plan(context.Context, *tuttiv1.PlanRequest) (*tuttiv1.PlanResponse, error) {
@@ -503,6 +539,22 @@ func (c *schedulerClient) Submit(ctx context.Context, req *tuttiv1.SubmitRequest
 func (c *schedulerClient) SubmitBatch(ctx context.Context, req *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error) {
 	var res tuttiv1.SubmitBatchResponse
 	if err := c.client.CallUnary(ctx, schedulerSubmitBatchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Route(ctx context.Context, req *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error) {
+	var res tuttiv1.RouteResponse
+	if err := c.client.CallUnary(ctx, schedulerRouteSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Retry(ctx context.Context, req *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error) {
+	var res tuttiv1.RetryResponse
+	if err := c.client.CallUnary(ctx, schedulerRetrySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -688,6 +740,30 @@ func (h schedulerHandler) submitBatch(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.SubmitBatch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) route(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.RouteRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Route(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) retry(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.RetryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Retry(ctx, &req)
 	if err != nil {
 		return err
 	}

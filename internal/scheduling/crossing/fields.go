@@ -84,7 +84,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
 		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare inputs`,
 	"tutti.v1.Script.File": `name data executable`,
-	"tutti.v1.Array":       `indices throttle`,
+	"tutti.v1.Array":       `indices throttle whole`,
 	"tutti.v1.Warning":     `signal before`,
 	"tutti.v1.Signal":      `number target restart`,
 }

@@ -119,6 +119,9 @@ func checkArray(spec *tuttiv1.JobSpec) error {
 		return errors.New("the array's throttle cannot be negative")
 	}
 	indices, err := Indices(spec.Array.Indices)
+	if err == nil && spec.Array.Whole != "" {
+		_, err = Indices(spec.Array.Whole)
+	}
 	if err != nil {
 		return err
 	}

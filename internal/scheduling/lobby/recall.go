@@ -79,7 +79,7 @@ func (l *Lobby) vetRequeue(c *rows.Change, request *tuttiv1.UpdateRequest, ids [
 		return connect.NewError(connect.CodeInvalidArgument, "a requeue goes with no other change but a hold")
 	}
 	if len(ids) == 0 {
-		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has finished, and stays so: to run it again, submit it again", named)
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has finished, and stays so: to run it again, use tutti retry or submit it again", named)
 	}
 	var refusal error
 	for _, id := range ids {

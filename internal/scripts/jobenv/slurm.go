@@ -1,6 +1,7 @@
 package jobenv
 
 import (
+	"cmp"
 	"fmt"
 	"os/user"
 	"slices"
@@ -79,7 +80,7 @@ func ofArray(task *wire.Task) []string {
 		fmt.Sprint("TUTTI_ARRAY_ID=", task.ArrayId), fmt.Sprint("TUTTI_ARRAY_INDEX=", task.ArrayIndex),
 		fmt.Sprint("SLURM_ARRAY_JOB_ID=", task.ArrayId), fmt.Sprint("SLURM_ARRAY_TASK_ID=", task.ArrayIndex),
 	}
-	indices, err := jobspec.Indices(task.Array.GetIndices())
+	indices, err := jobspec.Indices(cmp.Or(task.Array.GetWhole(), task.Array.GetIndices()))
 	if err != nil {
 		return env
 	}

@@ -1,0 +1,276 @@
+"""Connections to a site's replicas, and the search for each scheduler's leader."""
+
+import base64
+import contextlib
+import http.client
+import json
+import math
+import random
+import select
+import socket
+import ssl
+import struct
+import threading
+import time
+import tomllib
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ._errors import Error, Refused, Unavailable, Unknown
+from ._types import JSON
+
+SERVICE = "/tutti.v1.Scheduler/"
+# A paused leader says nothing. So each time that a call has waited this many seconds, the others are asked whether one leads.
+PATIENCE = 0.2
+# A replica has this long to take a connection or to answer a question that needs no work.
+QUICK = 1.0
+# An answer that has begun may pause for this long.
+SILENCE = 10.0
+# A stream that says nothing for this long is given up.
+STREAM_SILENCE = 2.0
+# After this long, a call lets followers pass it on, and asks the other schedulers whether its own has moved.
+SUSPECT_AFTER = 3.0
+
+BROKEN = (OSError, http.client.HTTPException, json.JSONDecodeError)
+NO_ANSWER = frozenset({"unavailable", "unknown", "internal", "aborted", "canceled", "deadline_exceeded"})
+
+
+class Deadline:
+    """When to give up: after some seconds, which may be None, or once `stop` is set."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self.at = math.inf if timeout is None else time.monotonic() + timeout
+        self.stop = threading.Event()
+
+    def left(self, most: float) -> float:
+        return 0 if self.stop.is_set() else max(0, min(most, self.at - time.monotonic()))
+
+    def passed(self) -> bool:
+        return self.left(1) == 0
+
+    def sleep(self, length: float) -> None:
+        """Waits for up to a quarter longer, so that clients drift apart."""
+        self.stop.wait(self.left(length * random.uniform(1, 1.25)))
+
+
+class Connection(http.client.HTTPConnection):
+    """A connection to whichever replica of one scheduler is at an address."""
+
+    def __init__(self, address: str, group: int, tls: ssl.SSLContext) -> None:
+        super().__init__(address)
+        with socket.create_connection((self.host, self.port), QUICK) as plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.sock = tls.wrap_socket(plain, server_hostname=f"group-{group}.tutti.internal")
+        self.auto_open = 0
+
+    def readable(self, within: float) -> bool:
+        poll = select.poll()
+        poll.register(self.sock, select.POLLIN)
+        return bool(poll.poll(within * 1000))
+
+
+@dataclass
+class Miss(Exception):
+    """A try that did not get the scheduler's last word."""
+
+    why: str
+    # It is harmless if it surely changed nothing.
+    harmless: bool
+    leader: str | None = None
+    pause: float = 0
+    distrust: bool = False
+
+
+@dataclass
+class Scheduler:
+    """One group of replicas. The leader is the one that answered last."""
+
+    name: str
+    group: int
+    addresses: list[str]
+    leader: str
+    idle: dict[str, list[Connection]] = field(default_factory=dict)
+
+
+class Site:
+    """Any number of threads may share one."""
+
+    def __init__(self, credential: Path) -> None:
+        text = credential.read_text(encoding="utf-8-sig")
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
+        self._tls.load_verify_locations(credential)
+        self._tls.load_cert_chain(credential)
+        self._lock = threading.Lock()
+        # The parent comes first. The list only grows.
+        self.schedulers: list[Scheduler] = []
+        self._adopt(tomllib.loads(text.partition("-----BEGIN")[0])["scheduler"])
+        self._answered = self.schedulers[0]
+
+    def close(self) -> None:
+        for scheduler in self.schedulers:
+            idle, scheduler.idle = scheduler.idle, {}
+            for connections in idle.values():
+                for connection in connections:
+                    connection.close()
+
+    def _adopt(self, listed: list[JSON]) -> None:
+        with self._lock:
+            for group, entry in enumerate(listed):
+                if group == len(self.schedulers):
+                    self.schedulers.append(Scheduler(entry["name"], group, entry["addresses"], entry["addresses"][0]))
+                elif (known := self.schedulers[group]).name == entry["name"]:
+                    # Whoever told of them may have an old site file, so the former addresses stay.
+                    known.addresses = list(dict.fromkeys(known.addresses + entry["addresses"]))
+
+    def _learn(self, scheduler: Scheduler, address: str) -> None:
+        """Asks a replica where all the schedulers are."""
+        with (
+            contextlib.suppress(*BROKEN, KeyError),
+            contextlib.closing(Connection(address, scheduler.group, self._tls)) as asking,
+        ):
+            asking.request("GET", "/directory")
+            self._adopt(json.load(asking.getresponse())["schedulers"])
+
+    def scheduler(self, group: int, deadline: Deadline) -> Scheduler | None:
+        """Returns the one with a number, even if it is newer than the credential."""
+        if group >= len(self.schedulers):
+            self.ask_any("Route", {}, deadline)
+        return self.schedulers[group] if group < len(self.schedulers) else None
+
+    def ask_any(self, method: str, request: JSON, deadline: Deadline) -> JSON:
+        """Asks a question that every replica of every scheduler can answer."""
+        while True:
+            for scheduler in sorted(self.schedulers, key=lambda other: other is not self._answered):
+                try:
+                    return self.call(scheduler, method, request, Deadline(deadline.left(SUSPECT_AFTER)))
+                except Unavailable:
+                    if deadline.passed():
+                        raise
+
+    def call(
+        self, scheduler: Scheduler, method: str, request: JSON, deadline: Deadline, doubt: Callable[[], None] | None = None
+    ) -> JSON:
+        """Repeats a request until it is answered. A change has `doubt`, which is called after each try that may have made it."""
+        began, address, tries = time.monotonic(), scheduler.leader, 0
+        why, uncertain, distrusted = "the time ran out", False, set()
+        while not deadline.passed():
+            age, tries = time.monotonic() - began, tries + 1
+            try:
+                answer = self._try(scheduler, address, method, request, deadline, forward=age > SUSPECT_AFTER)
+            except Refused as refusal:
+                # A refusal speaks only for its own try. But no try finds a job that never was.
+                if uncertain and refusal.code != "not_found":
+                    unknown = Unknown(f"an earlier try may have taken effect: {refusal}", refusal.code)
+                    unknown.details = refusal.details
+                    raise unknown from None
+                raise
+            except Miss as miss:
+                why = why if miss.leader else miss.why
+                if doubt and not miss.harmless:
+                    uncertain = True
+                    doubt()
+                if miss.distrust:
+                    distrusted.add(address)
+                if not uncertain and distrusted >= set(scheduler.addresses):
+                    raise Refused(f"the credential is not valid for the site at {address}: {why}", "unauthenticated") from None
+                address = self._after(miss, scheduler, address, tries, age, deadline)
+            else:
+                scheduler.leader, self._answered = address, scheduler
+                return answer
+        if uncertain:
+            raise Unknown(f"no answer from {scheduler.name}, so the request may or may not have taken effect: {why}")
+        raise Unavailable(f"{scheduler.name} is unavailable: {why}")
+
+    def _after(self, miss: Miss, scheduler: Scheduler, address: str, tries: int, age: float, deadline: Deadline) -> str:
+        """Pauses as a miss calls for, and returns the address to try next."""
+        if miss.pause:
+            deadline.sleep(miss.pause)
+            return address
+        addresses = scheduler.addresses
+        if tries % len(addresses) == 0:
+            deadline.sleep(min(0.025 + age / 16, 1))
+            if age > SUSPECT_AFTER and (other := random.choice(self.schedulers)) is not scheduler:
+                self._learn(other, random.choice(other.addresses))
+        return miss.leader if miss.leader in addresses else addresses[(addresses.index(address) + 1) % len(addresses)]
+
+    def _connect(self, scheduler: Scheduler, address: str) -> Connection:
+        with contextlib.suppress(IndexError):
+            while (connection := scheduler.idle.get(address, []).pop()).readable(0):
+                connection.close()  # The replica has hung up.
+            return connection
+        return Connection(address, scheduler.group, self._tls)
+
+    def _try(self, scheduler: Scheduler, address: str, method: str, request: JSON, deadline: Deadline, forward: bool) -> JSON:
+        body = json.dumps(request, allow_nan=False).encode()
+        try:
+            connection = self._connect(scheduler, address)
+        except OSError as error:
+            raise Miss(f"{address}: {error}", harmless=True, distrust=isinstance(error, ssl.SSLCertVerificationError)) from None
+        try:
+            connection.sock.settimeout(max(deadline.left(SILENCE), PATIENCE))
+            connection.request("POST", SERVICE + method, body, _headers(scheduler, "application/json", forward))
+            while not connection.readable(deadline.left(PATIENCE)):
+                if deadline.passed():
+                    raise TimeoutError("it did not answer in time")
+                if method != "Status" and (successor := self._successor(scheduler, address, deadline)):
+                    raise Miss("another replica leads", harmless=False, leader=successor)
+            response = connection.getresponse()
+            answer: JSON = json.load(response)
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, BROKEN):
+                # A replica that refuses the credential says so only after the handshake, and has read nothing.
+                alert = "ALERT" in str(getattr(error, "reason", "")) and "CERTIFICATE" in str(error)
+                raise Miss(f"{address}: {error}", harmless=alert, distrust=alert) from None
+            raise
+        if not response.will_close:
+            scheduler.idle.setdefault(address, []).append(connection)
+        if int(response.headers.get("Tutti-Clusters", 0)) >= len(self.schedulers):
+            self._learn(scheduler, address)
+        if response.status != http.client.OK:
+            raise _judge(answer, dict(response.headers))
+        return answer
+
+    def _successor(self, scheduler: Scheduler, address: str, deadline: Deadline) -> str | None:
+        """Returns another replica that proves that it leads. A follower's hint would pull calls away from a slow leader."""
+        for other in scheduler.addresses:
+            with contextlib.suppress(Miss, Error):
+                if other != address:
+                    self._try(scheduler, other, "Status", {}, Deadline(deadline.left(QUICK)), forward=False)
+                    return other
+        return None
+
+    def stream(self, scheduler: Scheduler, method: str, request: JSON) -> Iterator[JSON]:
+        """Gives the messages of a streaming call to the replica that answered last, for as long as that goes well."""
+        body = json.dumps(request).encode()
+        frame = struct.Struct(">BI")
+        with (
+            contextlib.suppress(*BROKEN, struct.error),
+            contextlib.closing(Connection(scheduler.leader, scheduler.group, self._tls)) as connection,
+        ):
+            connection.sock.settimeout(STREAM_SILENCE)
+            headers = _headers(scheduler, "application/connect+json", forward=False)
+            connection.request("POST", SERVICE + method, frame.pack(0, len(body)) + body, headers)
+            with connection.getresponse() as response:
+                while response.status == http.client.OK:
+                    is_last, size = frame.unpack(response.read(frame.size))
+                    if is_last:
+                        return
+                    yield json.loads(response.read(size))
+
+
+def _headers(scheduler: Scheduler, content_type: str, forward: bool) -> dict[str, str]:
+    return {"Content-Type": content_type, "Tutti-Scheduler": scheduler.name} | ({} if forward else {"Tutti-Forward": "no"})
+
+
+def _judge(failure: JSON, headers: Mapping[str, str]) -> Miss | Refused:
+    code, message = failure.get("code", "unknown"), failure.get("message", "")
+    if code in NO_ANSWER:
+        return Miss(message, harmless="Tutti-Unseen" in headers, leader=headers.get("Tutti-Leader-Address"))
+    if "Retry-After" in headers:
+        return Miss(message, harmless=True, pause=max(float(headers["Retry-After"]), 0.1))
+    refusal = Refused(message, code)
+    refusal.details = {detail["type"]: base64.b64decode(detail["value"] + "==") for detail in failure.get("details", [])}
+    return refusal

@@ -1,0 +1,125 @@
+"""What is sent to a site and what comes back, and their forms in the API's JSON."""
+
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, Self
+
+JSON = dict[str, Any]
+Seconds = float | timedelta
+
+FINAL = frozenset({"completed", "failed", "timeout", "cancelled"})
+
+
+def seconds(length: Seconds) -> float:
+    return length.total_seconds() if isinstance(length, timedelta) else length
+
+
+@dataclass(frozen=True)
+class Piece:
+    """Some nodes of one cluster, and the script that runs on the first of them.
+
+    Without a script, the piece only occupies its nodes. The amounts are the least that each node must have, with
+    memory in bytes. The script runs in `dir`, by default this folder. It gets this process's environment with `env`
+    laid over it, or only `env` if `inherit_env` is false. `more` takes any other fields of the API's Piece, and
+    `more_script` any of its Script.
+    """
+
+    cluster: str
+    nodes: int = 1
+    script: str | None = None
+    _: KW_ONLY
+    name: str = ""
+    cpus: int = 0
+    memory: int = 0
+    gpus: int = 0
+    gpu_type: str = ""
+    features: Sequence[str] = ()
+    service: bool = False
+    dir: str | os.PathLike[str] | None = None
+    output: str | os.PathLike[str] = ""
+    env: Mapping[str, object] = field(default_factory=dict)
+    inherit_env: bool = True
+    more: Mapping[str, Any] = field(default_factory=dict)
+    more_script: Mapping[str, Any] = field(default_factory=dict)
+
+    def to_json(self) -> JSON:
+        plain = ("cluster", "nodes", "name", "cpus", "memory", "gpus", "gpu_type", "features", "service")
+        piece: JSON = {name: getattr(self, name) for name in plain}
+        if self.script is not None:
+            # A partner's site has other folders and accounts, and must not be shown this one's secrets.
+            at_home = all("/" not in way.get("cluster", "") for way in [piece, *self.more.get("or", ())])
+            env = {**(os.environ if self.inherit_env and at_home else {}), **self.env}
+            piece["script"] = {
+                "text": self.script,
+                "dir": str(Path(self.dir or "").absolute()) if at_home else os.fspath(self.dir or ""),
+                "output": os.fspath(self.output),
+                "env": [f"{name}={value}" for name, value in env.items()],
+                **self.more_script,
+            }
+        return {**piece, **self.more}
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job or an array at one moment. Times are seconds since the Unix epoch, and `summary` has all that the API gave."""
+
+    id: int
+    name: str
+    state: str
+    reason: str
+    exit_code: int
+    start: float | None
+    ended: float | None
+    summary: Mapping[str, Any] = field(repr=False, compare=False)
+
+    @property
+    def finished(self) -> bool:
+        return self.state in FINAL
+
+    @property
+    def ok(self) -> bool:
+        """Whether the job has completed."""
+        return self.state == "completed"
+
+    @classmethod
+    def from_json(cls, summary: JSON) -> Self:
+        state = summary["state"].removeprefix("STATE_").lower()
+        name, reason, exit_code = summary.get("name", ""), summary.get("reason", ""), summary.get("exitCode", 0)
+        return cls(int(summary["id"]), name, state, reason, exit_code, summary.get("start"), summary.get("ended"), summary)
+
+
+@dataclass(frozen=True)
+class Event:
+    """One change to a job, with the fields of `tutti events --json`."""
+
+    cursor: str
+    id: int
+    time: float
+    event: str
+    user: str
+    name: str
+    array_id: int | None
+    array_index: int | None
+    start: float | None
+    exit_code: int
+    reason: str
+
+    @classmethod
+    def from_json(cls, event: JSON, cursor: str) -> Self:
+        job, array = int(event["id"]), int(event.get("arrayId", 0)) or None
+        return cls(
+            cursor=cursor,
+            id=job,
+            time=event.get("time", 0),
+            event=event["event"],
+            user=event["user"],
+            name=event.get("name", ""),
+            array_id=array,
+            array_index=None if array in (None, job) else event.get("arrayIndex", 0),
+            start=event.get("start"),
+            exit_code=event.get("exitCode", 0),
+            reason=event.get("reason", ""),
+        )
