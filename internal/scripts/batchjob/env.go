@@ -29,7 +29,7 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 	env = append(env, jobenv.SlurmsCommands+"="+commands)
 	if script.Guest {
 		// Its folder and its PATH are known only once they have been expanded, so these are added to its own variables.
-		script.Env = append(script.Env, "SLURM_SUBMIT_DIR=$PWD", "PATH=$PATH:"+commands)
+		script.Env = append(script.Env, "SLURM_SUBMIT_DIR=$PWD", "PATH=$PATH:"+commands+ownFolder())
 		return env
 	}
 	if jobenv.Value(script.Env, "SLURM_SUBMIT_DIR") == "" && script.Dir != "" {
@@ -41,4 +41,25 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		env = append(env, "PATH="+path+":"+commands)
 	}
 	return env
+}
+
+// ownFolder returns that of this program, to end a PATH. A guest's account may have no other tutti.
+func ownFolder() string {
+	if program, err := os.Executable(); err == nil && filepath.Base(program) == "tutti" {
+		return ":" + filepath.Dir(program)
+	}
+	return ""
+}
+
+// forgetSudo removes what sudo has added to the variables of a job that was submitted through it, which would override the script's own.
+func forgetSudo() {
+	if os.Getenv("SUDO_COMMAND") == "" {
+		return
+	}
+	for _, entry := range os.Environ() {
+		name, _, _ := strings.Cut(entry, "=")
+		if strings.HasPrefix(name, "SUDO_") || slices.Contains([]string{"HOME", "USER", "LOGNAME", "SHELL", "MAIL", "TERM", "LANG"}, name) {
+			_ = os.Unsetenv(name) // It cannot fail.
+		}
+	}
 }

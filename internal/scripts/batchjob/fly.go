@@ -61,6 +61,7 @@ func fly(dir string) (int, error) {
 	if os.Getenv(reservationName) == "" {
 		_ = os.Setenv(pilotName, ticket.Name) // The name has no NUL.
 	}
+	forgetSudo()
 	node := ownNode()
 	folder, err := lockFolder(dir)
 	if err != nil {

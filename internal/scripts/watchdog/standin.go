@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/tunnel"
@@ -17,8 +18,21 @@ func isMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+var errNotRoot = errors.New("the bridge is not root, so it has no right to read another user's files once the piece has ended: read the file on the cluster")
+
+// mayBecome reports whether this process can start one with a user's rights.
+func mayBecome(name string) bool {
+	if os.Geteuid() == 0 {
+		return true
+	}
+	owner, err := findOwner(name)
+	return err == nil && owner.Uid == strconv.Itoa(os.Geteuid())
+}
+
 // Lacks implements bridge.Machine.
-func (*Host) Lacks(visit *wire.Visit) bool { return slices.ContainsFunc(visit.Files, isMissing) }
+func (*Host) Lacks(visit *wire.Visit) bool {
+	return !mayBecome(visit.Owner) || slices.ContainsFunc(visit.Files, isMissing)
+}
 
 // FindReceipt implements bridge.Machine.
 func (*Host) FindReceipt(blank *wire.Receipt) *wire.ShareState {
@@ -35,6 +49,8 @@ func (h *Host) StandIn(visit *wire.Visit) {
 		switch {
 		case visit.Hail != nil:
 			tunnel.Answer(nil, visit, h.Boards)
+		case !mayBecome(visit.Owner):
+			h.refuse(visit, errNotRoot)
 		case slices.ContainsFunc(visit.Files, func(path string) bool { return !isMissing(path) }):
 			h.ServeFiles(visit)
 		default:

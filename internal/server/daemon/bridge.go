@@ -52,6 +52,9 @@ func (d *daemon) openSlurm(ctx context.Context) (err error) {
 		}
 	}
 	d.slurm = slurmcli.New(settings, ticket)
+	if settings.Rights == site.Operator {
+		d.slurm.RunAs(folder.OwnUser())
+	}
 	if err := d.slurm.Check(); err != nil {
 		return fmt.Errorf("the bridge to %s's Slurm cannot work: %w", cluster.Name, err)
 	}

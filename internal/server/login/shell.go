@@ -182,7 +182,7 @@ func copyProgram(to io.Writer) error {
 
 func (s *shell) sendProgram(machine string) error {
 	if cmp.Or(machines[machine], machine) != runtime.GOARCH {
-		return fmt.Errorf("it is an %s machine, and this program is for %s: %w", printable(machine), runtime.GOARCH, errOtherMachine)
+		return fmt.Errorf("it is a machine of the kind %s, and this program is for %s: %w", printable(machine), runtime.GOARCH, errOtherMachine)
 	}
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)

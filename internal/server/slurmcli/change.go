@@ -108,7 +108,7 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd Command, er
 
 // giveTo has a submission's owner run its command.
 func (c *Client) giveTo(cmd *Command, s bridge.Submission) (err error) {
-	if cmd.owner, err = c.ownName(s.User); err != nil || c.login != nil {
+	if cmd.owner, err = c.ownName(s.User); err != nil || c.login != nil || s.User == c.operator {
 		return err
 	}
 	if cmd.as, err = watchdog.Credential(s.User, s.Group); errors.Is(err, watchdog.ErrNoAccount) {
@@ -177,7 +177,7 @@ func (c *Client) sbatch(label string, args ...string) Command {
 	if c.Partition != "" {
 		args = append(args, "--partition="+c.Partition)
 	}
-	return Command{Name: "sbatch", Args: args, Input: batchjob.EmptyScript, owner: root}
+	return Command{Name: "sbatch", Args: args, Input: batchjob.EmptyScript, owner: c.keeper()}
 }
 
 func (c *Client) submit(cmd Command) (uint64, error) {
@@ -237,4 +237,4 @@ func (c *Client) update(j *bridge.Job, changes ...string) error {
 	return c.tell("scontrol", append([]string{"update", fmt.Sprint("JobId=", j.ID)}, changes...)...)
 }
 
-func (c *Client) ownerOf(j *bridge.Job) (string, error) { return c.ownName(cmp.Or(j.User, root)) }
+func (c *Client) ownerOf(j *bridge.Job) (string, error) { return c.ownName(cmp.Or(j.User, c.keeper())) }

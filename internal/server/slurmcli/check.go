@@ -24,14 +24,14 @@ func asError(lacks []string) error {
 
 func (c *Client) lacks() (lacks []string) {
 	lack := func(format string, args ...any) { lacks = append(lacks, fmt.Sprintf(format, args...)) }
-	if os.Geteuid() != 0 {
-		lack("the bridge must run as root, to make reservations and to submit each piece as its owner")
+	if os.Geteuid() != 0 && !c.isOperator() {
+		lack(`the bridge must run as root, unless the site file gives it rights = "operator" or "user"`)
 	}
 	lacks = append(lacks, c.lacksFiles("scontrol", "squeue", "sinfo", "sbatch", "scancel", "strigger", "srun")...)
 	if info, err := os.Stat(c.Program); err != nil || info.Mode()&1 == 0 {
-		lack("%s is not a program that everyone may run: pieces need tutti there, on the nodes and on the controller's machine", c.Program)
+		lack("%s is not a program that everyone may run: pieces need tutti there on the nodes, and root's reaper on the controller's machine", c.Program)
 	}
-	if strings.ContainsAny(c.Program+c.Conf+c.Commands, " \t") {
+	if strings.ContainsAny(c.Program+c.Conf+c.Commands, " \t") && !c.isOperator() {
 		lack("Slurm's triggers take no path with a space in it, so %q, %q and %q may have none", c.Program, c.Conf, c.Commands)
 	}
 	if lacks != nil {
@@ -42,6 +42,12 @@ func (c *Client) lacks() (lacks []string) {
 		return nil // The bridge's status warns of it.
 	}
 	lacks = append(lacks, config.unusable...)
+	if c.isOperator() {
+		if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && isRefusalOfRoot(err) {
+			lack("the account %s has no right to submit a job, and the bridge keeps a held one: give it an association in the partition (%v)", c.operator, err)
+		}
+		return lacks
+	}
 	if !config.barsRoot {
 		_, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1"))
 		c.refusesRoot.Store(err != nil && isRefusalOfRoot(err))

@@ -72,7 +72,7 @@ func (c *Client) readConfig() (*config, error) {
 	c.mu.Lock()
 	known := c.config
 	c.mu.Unlock()
-	if known != nil && time.Since(known.at) < c.configLife() {
+	if known != nil && time.Since(known.at) < c.lifeOf(known) {
 		return known, nil
 	}
 	began := time.Now()
@@ -101,6 +101,9 @@ func (c *Client) readConfig() (*config, error) {
 	read := c.parseConfig(settings, partitions, began, answered)
 	read.overheads, read.excluded = readOverheads(nodes), pairs(excluded)
 	read.checkCPUs(nodes)
+	if err := c.checkOperator(read); err != nil {
+		return nil, err
+	}
 	// The settings do not show a topology that comes from topology.yaml.
 	topology, err := c.ask("scontrol", strings.Fields("show topology "+read.topology)...)
 	if err != nil {
@@ -121,8 +124,8 @@ func (c *Client) readConfig() (*config, error) {
 	return read, nil
 }
 
-func (c *Client) configLife() time.Duration {
-	if c.Reserves() {
+func (c *Client) lifeOf(known *config) time.Duration {
+	if c.Reserves() || known.Obstacles != nil {
 		return configLife
 	}
 	return plainConfigLife
@@ -184,7 +187,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.admission = readAdmission(all, partition)
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
-	read.barsRoot = partition["DisableRootJobs"] == "YES" || c.refusesRoot.Load()
+	read.barsRoot = c.Rights == site.Root && (partition["DisableRootJobs"] == "YES" || c.refusesRoot.Load())
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime, read.FixedLead = cmp.Or(c.LeadTime, read.LeadTime), c.LeadTime != 0

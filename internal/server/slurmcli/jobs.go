@@ -44,7 +44,7 @@ var verdicts = map[string]wire.Outcome{
 // waitsForNodes matches the reasons of jobs that only the lack of nodes holds back. Newer versions say what the topology lacks.
 var waitsForNodes = regexp.MustCompile(`^(None|Priority|Resources|ReqNodeNotAvail|Nodes required)|(?i:topolog)`)
 
-// root owns the pulse and the reaper's starter.
+// root owns the pulse and the reaper's starter, unless the bridge is an Operator's.
 const root = "root"
 
 // identify returns a job with its id, and with its label, user and name if it is the bridge's.
@@ -55,7 +55,7 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	case label == "":
 	case label != bridge.Pulse && label != starterLabel:
 		j.Label, j.Name, j.User = label, r["Name"], id.User
-	case id.User == root:
+	case id.User == c.keeper():
 		j.Label, j.Name, j.Signed = label, r["Name"], r["admin_comment"] == signature
 	}
 	return j

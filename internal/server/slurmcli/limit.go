@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
 
@@ -23,10 +24,10 @@ func minutes(limit time.Duration) int64 { return int64(limit / time.Minute) }
 // Prolong implements bridge.Slurm.
 func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
 	limit, short := j.LimitFor(end, now())
+	if short && c.Rights != site.Root {
+		limit, short = limit+time.Minute, false // Only a trigger could round it up later.
+	}
 	if !c.Reserves() {
-		if short {
-			limit += time.Minute
-		}
 		return c.update(j, fmt.Sprint("TimeLimit=", minutes(limit))) // A user can only lower it.
 	}
 	if err := c.setEnd(j, end, limit); err != nil || !short || c.callRounder(j.ID, limit, end) == nil {

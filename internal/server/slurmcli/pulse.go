@@ -33,7 +33,7 @@ func (c *Client) beat(config *config, pulse *bridge.Job, deadline string) (err e
 
 // noteRootsFate has the bridge do without root's jobs, once the controller has refused one for whatever reason.
 func (c *Client) noteRootsFate(err error) {
-	if isRefused(err) {
+	if isRefused(err) && !c.isOperator() {
 		c.refusesRoot.Store(true)
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -94,6 +94,9 @@ func (c *Client) checkReaper(unsigned *bridge.Job) error {
 }
 
 func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err error) {
+	if c.isOperator() {
+		return c.startReaperBeside()
+	}
 	cmd, starter := c.held(config, starterLabel), &bridge.Job{Name: c.prefix + starterLabel}
 	if config.barsRoot {
 		sponsor.Label = sponsoredLabel
@@ -145,15 +148,17 @@ func (c *Client) strigger(args ...string) (string, error) {
 
 // Reap is the program's reaper verb. Its arguments come from this package, and Slurm adds one.
 func Reap(args []string) error {
-	if !slices.Contains([]int{4, 6, 7}, len(args)) {
-		return errors.New("only Slurm starts a reaper")
+	if !slices.Contains([]int{4, 5, 6, 7}, len(args)) {
+		return errors.New("only Slurm or a bridge starts a reaper")
 	}
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
-	if len(args) > 4 {
+	if len(args) == 5 {
+		c.Rights, c.operator = site.Operator, args[4]
+	} else if len(args) > 4 {
 		return c.roundUpSurely(args[3:6])
 	}
 	return c.reap(reaperShift)
@@ -163,7 +168,9 @@ func (c *Client) reap(shift time.Duration) (err error) {
 	var found *leftovers
 	var usual time.Duration
 	guests, armed := map[uint64]bool{}, map[uint64]bool{}
-	for shiftEnds, stopped := time.Now().Add(shift), false; time.Now().Before(shiftEnds); {
+	// An Operator's reaper has no successor once the bridge is gone, so it leaves only after it has seen a live pulse.
+	mustStay := func() bool { return c.isOperator() && (err != nil || !time.Now().Before(found.deadline)) }
+	for shiftEnds, stopped := time.Now().Add(shift), false; time.Now().Before(shiftEnds) || mustStay(); {
 		began := time.Now()
 		found, err = c.findLeftovers(guests)
 		// A look that was held up shows an outage, and one that is as slow as the last only a slow controller.
@@ -181,7 +188,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 			time.Sleep(reaperGrace)
 		case time.Now().Before(found.deadline):
 			stopped = false
-			if !found.pulse.Signed {
+			if !found.pulse.Signed && !c.isOperator() {
 				_ = c.sign(found.pulse) // The next look tries again.
 			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
@@ -192,7 +199,9 @@ func (c *Client) reap(shift time.Duration) (err error) {
 			c.sweep(found)
 			fallthrough
 		default:
-			stopped = true
+			if stopped = true; time.Now().After(shiftEnds) {
+				time.Sleep(reaperGrace) // A piece may run for days.
+			}
 			time.Sleep(reaperPause)
 		}
 	}
@@ -212,7 +221,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 // and this reaper may not outlive the controller. It tries each once, and notes whether that worked.
 func (c *Client) armRunning(found *leftovers, armed map[uint64]bool) {
 	for _, j := range slices.Concat(found.jobs, found.guests) {
-		if _, tried := armed[j.ID]; !tried && j.State == bridge.Running {
+		if _, tried := armed[j.ID]; !tried && j.State == bridge.Running && !c.isOperator() {
 			armed[j.ID] = c.reapAfter(j.ID) == nil
 		}
 	}
@@ -259,7 +268,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	for _, r := range records {
 		found.add(c.identify(r, nil), r, guests)
 	}
-	if err == nil && found.pulse == nil {
+	if err == nil && found.pulse == nil && !c.isOperator() {
 		err = c.addTriggerPulse(found)
 	}
 	return found, err
@@ -295,7 +304,7 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 // endorse writes on each receipt how its pilot's job ended, which Slurm will soon forget.
 func (c *Client) endorse(found *leftovers) {
 	for _, j := range found.blank {
-		if end := found.ends[receiptKey{number: j.Receipt.GetJob(), user: j.User}]; end != "" {
+		if end := found.ends[receiptKey{number: j.Receipt.GetJob(), user: j.User}]; end != "" && !c.isOperator() {
 			_ = c.update(&j, "AdminComment="+end) // The next look, if there is one, tries again.
 		}
 	}

@@ -38,7 +38,7 @@ func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bri
 			c.pulse = &j
 		}
 	}
-	if c.pulse != nil && !c.pulse.Signed {
+	if c.pulse != nil && !c.pulse.Signed && !c.isOperator() {
 		s.Unreaped = c.checkReaper(c.pulse)
 	}
 	return s, nil

@@ -47,6 +47,8 @@ type Client struct {
 	// login is nil unless the bridge has only a plain account, which is owner's.
 	login Login
 	owner string
+	// operator is the bridge's own account, if it has an Operator's rights.
+	operator string
 	// refusesRoot is set once Slurm has refused a job of root's.
 	refusesRoot atomic.Bool
 
@@ -127,7 +129,7 @@ func (c *Client) run(cmd Command) (_ string, err error) {
 		return "", err
 	}
 	if result.Cause != "" {
-		return "", failure{cmd.Name, clipped(result.Cause), clipped(result.Aside), result.Answered}
+		return "", cmp.Or[error](c.sudosRefusal(&cmd, result.Cause), failure{cmd.Name, clipped(result.Cause), clipped(result.Aside), result.Answered})
 	}
 	return result.Output, nil
 }
@@ -147,7 +149,9 @@ func (c *Client) Run(cmd Command) Result {
 	}
 	complaint := complaint{giveUp: cancel}
 	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.Input), &complaint, time.Second
-	process.SysProcAttr = &syscall.SysProcAttr{Credential: cmd.as}
+	if process.SysProcAttr = (&syscall.SysProcAttr{Credential: cmd.as}); cmd.needsSudo() {
+		throughSudo(process, cmd.as)
+	}
 	output, err := process.Output()
 	if err == nil {
 		return Result{Output: string(output)}
