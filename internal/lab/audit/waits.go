@@ -83,7 +83,10 @@ func (h *history) unmet(j *job, w wait, start float64) string {
 			if n > 0 && other.final == record.Unknown {
 				heard = min(heard, h.letGo(j, id, other.attempts[n-1].lastEnd))
 			}
-			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, heard) {
+			// One that had completed, and that a restore has brought back, may have been released to wait again.
+			again := n > 0 && other.attempts[n-1].completed() && other.haltedIn(heard, never) && h.voidedByRestore(heard, never, other.ownScheduler())
+			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur ||
+				start < from && other.final != "" && other.unfinished() && !h.revived(other, heard) && !again {
 				return "before " + strconv.Quote(other.id) + " had ended"
 			}
 		}
