@@ -76,7 +76,7 @@ func (p *Parent) hailed(hail *wire.Hail) (cluster, owner string, run *tuttiv1.Pi
 
 // sites returns those of the attempt's meeting.
 func (w *workflow) sites() (firsts []int32) {
-	if !jobspec.Crosses(w.asked.Pieces) && !slices.ContainsFunc(w.spec.Pieces, jobspec.Tunnelled) {
+	if !jobspec.Crosses(w.asked.Pieces) && !slices.ContainsFunc(w.parts, func(pt *part) bool { return pt.link.cluster.OverSSH() }) {
 		return nil
 	}
 	names := make([]string, len(w.asked.Pieces))

@@ -94,7 +94,7 @@ func stubOf(s *tuttiv1.Script) *tuttiv1.Script {
 	if s.Text == "" && jobspec.OnlyEnv(s) {
 		return &tuttiv1.Script{}
 	}
-	stub := &tuttiv1.Script{Text: stubText, Hetjob: s.Hetjob, Dir: s.Dir, Output: s.Output, Error: s.Error, Input: s.Input, Patterns: s.Patterns, File: s.File}
+	stub := &tuttiv1.Script{Text: stubText, Hetjob: s.Hetjob, Dir: s.Dir, Output: s.Output, Error: s.Error, Input: s.Input, Patterns: s.Patterns, File: s.File, Guest: s.Guest}
 	if s.Ready != "" {
 		stub.Ready = stubText
 	}

@@ -14,7 +14,7 @@ import (
 func newDirectory(s *site.Site, spare []string) pki.Directory {
 	d := pki.Directory{Site: s.Name}
 	for group := range len(s.Clusters) + 1 {
-		scheduler := pki.Scheduler{Name: s.GroupName(group), Group: group, Layout: layout(s, group)}
+		scheduler := pki.Scheduler{Name: s.GroupName(group), Group: group, Layout: layout(s, group), OverSSH: s.Group(group).OverSSH()}
 		for _, r := range s.Replicas(group) {
 			if r.Address == "" {
 				r.Address, spare = spare[0], spare[1:]
