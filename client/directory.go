@@ -47,7 +47,7 @@ type news struct {
 
 func (d *directory) schedulers() []*scheduler { return *d.known.Load() }
 
-// adopt adds the clusters that a directory has and the client lacks. One from a later restore also takes some away.
+// adopt adds the clusters that a directory has and the client lacks, and follows replicas that have moved. One from a later restore also takes some away.
 func (d *directory) adopt(directory pki.Directory) {
 	listed := directory.Schedulers
 	d.mu.Lock()
@@ -59,6 +59,11 @@ func (d *directory) adopt(directory pki.Directory) {
 	var dropped []*scheduler
 	if directory.Restore > d.restore.Load() {
 		known, dropped = survivors(known, listed)
+	}
+	for group, s := range known[:min(len(known), len(listed))] {
+		if s.isListedAs(listed[group]) && listed[group].Placement > s.at.Load().placement {
+			s.moveTo(listed[group])
+		}
 	}
 	for group := len(known); group < len(listed); group++ {
 		known = append(known, newScheduler(listed[group], d.credential.ClientTLS(group), d))
@@ -75,8 +80,9 @@ func (d *directory) adopt(directory pki.Directory) {
 func (d *directory) hear(ctx context.Context, from *scheduler, replica int, header *connect.Header) {
 	d.revoked.hear(from, replica, header.Get(endpoint.RevokedHeader))
 	restore, _ := strconv.ParseUint(header.Get(endpoint.RestoreHeader), 10, 64)
-	if restore > d.restore.Load() {
-		d.hearOfRestore(ctx, from, replica)
+	placement, _ := strconv.ParseUint(header.Get(endpoint.PlacementHeader), 10, 32)
+	if restore > d.restore.Load() || uint32(placement) > from.at.Load().placement {
+		d.hearOfChange(ctx, from, replica)
 	}
 	if clusters, _ := strconv.Atoi(header.Get(endpoint.ClustersHeader)); clusters >= len(d.schedulers()) || restore > d.restore.Load() {
 		d.news.Store(&news{clusters, restore, from, replica})

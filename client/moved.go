@@ -6,6 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
 )
 
 // A scheduler may have moved since the credential was issued, as when it is restored on new machines. The others know where it is.
@@ -16,12 +19,19 @@ const mostAsked = 8
 
 // whereabouts are a scheduler's addresses, and the stubs that have been built for them.
 type whereabouts struct {
+	// placement rises whenever it gains or moves replicas.
+	placement uint32
 	addresses []string
 	stubs     []atomic.Pointer[api]
 }
 
-func (s *scheduler) moveTo(addresses []string) {
-	s.at.Store(&whereabouts{addresses, make([]atomic.Pointer[api], len(addresses))})
+func (s *scheduler) moveTo(listed pki.Scheduler) {
+	s.at.Store(&whereabouts{listed.Placement, listed.Addresses, make([]atomic.Pointer[api], len(listed.Addresses))})
+}
+
+// isListedAs reports whether an entry of a directory is for this scheduler. Calls know replicas by number, so it must have them all.
+func (s *scheduler) isListedAs(listed pki.Scheduler) bool {
+	return listed.Name == s.name && listed.Since == s.since && len(s.addresses()) <= len(listed.Addresses) && len(listed.Addresses) <= core.MaxReplicas
 }
 
 func (s *scheduler) addresses() []string { return s.at.Load().addresses }
@@ -54,7 +64,7 @@ func (s *scheduler) askWhere(ctx context.Context, other *scheduler, address stri
 		return
 	}
 	there := listed.Schedulers[s.group]
-	if there.Name != s.name || there.Since != s.since || len(there.Addresses) != len(s.addresses()) {
+	if !s.isListedAs(there) {
 		return
 	}
 	var trying sync.WaitGroup
@@ -62,7 +72,11 @@ func (s *scheduler) askWhere(ctx context.Context, other *scheduler, address stri
 		if !slices.Contains(s.addresses(), address) {
 			trying.Go(func() {
 				if _, err := s.fetchDirectory(ctx, address); err == nil {
-					s.moveTo(there.Addresses)
+					s.directory.mu.Lock()
+					defer s.directory.mu.Unlock()
+					if s.isListedAs(there) {
+						s.moveTo(there)
+					}
 				}
 			})
 		}

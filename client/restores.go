@@ -42,8 +42,8 @@ func survivors(known []*scheduler, listed []pki.Scheduler) (kept, dropped []*sch
 	return slices.Clip(known[:first]), known[first:]
 }
 
-// hearOfRestore leaves it to the next answer to try again, if it fails.
-func (d *directory) hearOfRestore(ctx context.Context, from *scheduler, replica int) {
+// hearOfChange leaves it to the next answer to try again, if it fails.
+func (d *directory) hearOfChange(ctx context.Context, from *scheduler, replica int) {
 	ctx, cancel := context.WithTimeout(ctx, revokedPatience)
 	defer cancel()
 	if listed, err := from.fetchDirectory(ctx, from.addresses()[replica]); err == nil {

@@ -14,6 +14,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 )
@@ -42,7 +43,7 @@ type scheduler struct {
 	transport *http.Transport
 	// leader is the replica that answered last.
 	leader   atomic.Int32
-	lookouts []lookout
+	lookouts [core.MaxReplicas]lookout
 	detour   detour
 	// dropped is set once the directory no longer has it.
 	dropped atomic.Bool
@@ -57,7 +58,6 @@ type scheduler struct {
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
 	made := &scheduler{
 		name: s.Name, group: s.Group, since: s.Since, overSSH: s.OverSSH, directory: d,
-		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
 			TLSClientConfig:     config,
@@ -70,7 +70,7 @@ func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler 
 			HTTP2:           &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: deadAfter},
 		},
 	}
-	made.moveTo(s.Addresses)
+	made.moveTo(s)
 	return made
 }
 

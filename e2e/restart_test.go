@@ -175,7 +175,7 @@ func TestARestartThatCannotBeRolledChangesNothing(t *testing.T) {
 	for want, text := range map[string]string{
 		"nodes_per_agent cannot change":  strings.Replace(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 3\n[[cluster.nodes]]", 1),
 		"cluster 1 was ash and is now e": strings.Replace(smallSite, "[[cluster]]", elm+"[[cluster]]", 1),
-		"had 3 replicas and now has 5":   smallSite + "[parent]\nreplicas = 5\n",
+		"had 3 replicas and now has 1":   smallSite + "[parent]\nreplicas = 1\n",
 	} {
 		sh.shows(sh.run(1, "restart", "--site", writeFile(t, "new.toml", text)), want)
 	}

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"path"
 
 	"github.com/spf13/cobra"
 
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/server/launch"
 	"tutti/internal/upkeep/folder"
 )
@@ -12,7 +15,7 @@ import (
 func newGrowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "grow --site FILE",
-		Short: "Add nodes or clusters to a site on separate machines",
+		Short: "Change the nodes, clusters or replicas of a site on separate machines",
 		Long: `Grow checks a new site file against the site, saves it in the folder, and makes
 folders for the new agents and replicas. It starts and stops nothing, and prints the
 steps that are left. Run it where the site's authority.pem is.
@@ -36,6 +39,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 			return err
 		}
 		defer revision.Close()
+		if err := launch.CheckMovedReplicas(cmd.Context(), revision); err != nil {
+			return err
+		}
 		if err := launch.CheckMoves(cmd.Context(), s, revision); err != nil {
 			return err
 		}
@@ -54,13 +60,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		}
 		dir.ClaimPorts()
 		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "Saved the site file in %s. Next:\n1. Copy site.toml and roster.toml to every machine.\n"+
-			"2. Restart the replicas one at a time. Leave the agents running.\n", dir)
-		if len(revision.Added) > 0 {
-			fmt.Fprintln(out, "3. Copy these folders to their machines, and start them:")
-		}
-		for _, addr := range revision.Added {
-			fmt.Fprintf(out, "     processes/%s\n", folder.Name(s, addr))
+		fmt.Fprintf(out, "Saved the site file in %s. Next:\n", dir)
+		for i, step := range stepsLeft(s, revision) {
+			fmt.Fprintf(out, "%d. %s\n", i+1, step)
 		}
 		for _, line := range drained {
 			fmt.Fprintln(out, line)
@@ -68,4 +70,30 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		return nil
 	}
 	return cmd
+}
+
+// stepsLeft returns what the admin must do to bring a revision into force.
+func stepsLeft(s *site.Site, revision *folder.Revision) []string {
+	steps := []string{"Copy site.toml and roster.toml to every machine."}
+	add := func(step string, addrs []core.Addr, file string) {
+		for _, addr := range addrs {
+			step += "\n     " + path.Join("processes", folder.Name(s, addr), file)
+		}
+		if len(addrs) > 0 {
+			steps = append(steps, step)
+		}
+	}
+	var joining, others []core.Addr
+	for _, addr := range revision.Added {
+		if addr.Replica != 0 && addr.Group <= len(revision.Before.Clusters) {
+			joining = append(joining, addr)
+		} else {
+			others = append(others, addr)
+		}
+	}
+	add("Stop each of these replicas. Copy only its new credential to its new machine, and start it there:", revision.Moved, "credential.pem")
+	add("Copy these new replicas' folders to their machines, and start them:", joining, "")
+	steps = append(steps, "Restart the replicas one at a time. Leave the agents running.")
+	add("Copy these folders to their machines, and start them:", others, "")
+	return steps
 }

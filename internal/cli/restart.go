@@ -16,8 +16,8 @@ func newRestartCommand() *cobra.Command {
 and waits for it to catch up before it stops the next. Agents and jobs go on running,
 and promised starts are kept. Processes that had stopped are started.
 
-A new site file may change policy, accounts and users, add clusters, and add,
-remove or change nodes.`,
+A new site file may change policy, accounts and users, add clusters, add, remove
+or change nodes, give a scheduler more replicas, and move one to a new address.`,
 		Example: "  tutti restart\n  tutti restart --site larger.toml",
 		Args:    cobra.NoArgs,
 	}

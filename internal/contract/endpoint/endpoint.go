@@ -25,6 +25,9 @@ const (
 	// RestoreHeader, on every answer of a site that has been restored, rises with each restore. If it is above
 	// a client's, the clusters that the client knows of may differ from those at DirectoryPath.
 	RestoreHeader = "Tutti-Restore"
+	// PlacementHeader, on every answer of a scheduler that has gained or moved replicas, rises with each such change. If it is
+	// above the client's, DirectoryPath has the new addresses.
+	PlacementHeader = "Tutti-Placement"
 	// SchedulerHeader, on a request, names the scheduler that it is meant for. Any other refuses it.
 	SchedulerHeader = "Tutti-Scheduler"
 	// RevokedHeader, on every answer once a replica has been revoked, changes with the list at RevokedReplicasPath.

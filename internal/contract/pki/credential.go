@@ -38,6 +38,8 @@ type Scheduler struct {
 	Addresses []string `toml:"addresses" json:"addresses"`
 	// OverSSH is set for a cluster whose scripts take nothing from the submitter's machine.
 	OverSSH bool `toml:"over_ssh,omitempty" json:"overSsh,omitempty"`
+	// Placement rises whenever the group gains or moves replicas.
+	Placement uint32 `toml:"placement,omitempty" json:"placement,omitempty"`
 	// Since is the site's Restore when the cluster was added. It tells the cluster from one that a restore has dropped.
 	Since uint64 `toml:"since,omitempty" json:"since,omitempty,string"`
 	// Restore is the job number from which the group went on when it was last restored alone, or 0.

@@ -24,11 +24,8 @@ func (s *Site) Follow(r Roster) error {
 			return fmt.Errorf("cluster %d was %s and is now %s, but new clusters go last", i+1, was.Name, c.Name)
 		}
 		c.Added, c.Drains = len(was.Addresses) > 0, was.Drains
-		if c.Added && len(was.Addresses) != len(c.Replicas) {
-			return fmt.Errorf("%s had %d replicas and now has %d", c.Name, len(was.Addresses), len(c.Replicas))
-		}
-		for j, address := range was.Addresses {
-			c.Replicas[j].Address = cmp.Or(c.Replicas[j].Address, address)
+		if err := s.KeepAddresses(c.Group, was.Addresses); err != nil {
+			return err
 		}
 		if err := c.follow(was); err != nil {
 			return fmt.Errorf("the nodes or agents of %s have changed: %w", c.Name, err)
@@ -37,7 +34,7 @@ func (s *Site) Follow(r Roster) error {
 	for _, c := range s.Clusters[len(r.Clusters):] {
 		c.Added, c.Layouts = true, []string{c.Layout()}
 	}
-	return nil
+	return s.followPlacements(r)
 }
 
 func (c *Cluster) follow(was ClusterRoster) error {

@@ -16,6 +16,7 @@ type Roster struct {
 	// FirstHalfLife is the site's.
 	FirstHalfLife time.Duration   `toml:"first_half_life,omitempty"`
 	Clusters      []ClusterRoster `toml:"cluster"`
+	Placements    []Placement     `toml:"placement,omitempty"`
 }
 
 // A ClusterRoster lists each kind of thing in the order of its numbers.
@@ -64,7 +65,7 @@ func (r ClusterRoster) Slices() map[string]int {
 
 // Roster returns the site's numbers as they stand.
 func (s *Site) Roster() Roster {
-	r := Roster{FirstHalfLife: s.FirstHalfLife}
+	r := Roster{FirstHalfLife: s.FirstHalfLife, Placements: s.placements}
 	for _, c := range s.Clusters {
 		entry := ClusterRoster{Name: c.Name, Layouts: c.Layouts, NodesPerAgent: c.division.size, Drains: c.Drains}
 		if entry.Layouts == nil {

@@ -29,7 +29,9 @@ type Site struct {
 	// a real Slurm has the same ids. Turn it on only where no user or node can reach one. See journal/ids-apart-from-slurm.md.
 	ShortIDs bool
 
-	accounts map[string]*Account
+	// placements come from the roster.
+	placements []Placement
+	accounts   map[string]*Account
 	// homes holds the first account that lists each user.
 	homes map[string]string
 }

@@ -37,6 +37,7 @@ type Envelope struct {
 	//	*Envelope_Directory
 	//	*Envelope_Vouch
 	//	*Envelope_CallBack
+	//	*Envelope_Placement
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// Copied is set if the envelope has been sent by detours as well.
 	Copied        *Copied `protobuf:"bytes,6,opt,name=copied,proto3" json:"copied,omitempty"`
@@ -169,6 +170,15 @@ func (x *Envelope) GetCallBack() bool {
 	return false
 }
 
+func (x *Envelope) GetPlacement() *Placement {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Placement); ok {
+			return x.Placement
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetCopied() *Copied {
 	if x != nil {
 		return x.Copied
@@ -224,6 +234,11 @@ type Envelope_CallBack struct {
 	CallBack bool `protobuf:"varint,600,opt,name=call_back,json=callBack,proto3,oneof"`
 }
 
+type Envelope_Placement struct {
+	// Placement is for the transport itself.
+	Placement *Placement `protobuf:"bytes,610,opt,name=placement,proto3,oneof"`
+}
+
 func (*Envelope_Replica) isEnvelope_Body() {}
 
 func (*Envelope_Segment) isEnvelope_Body() {}
@@ -241,6 +256,8 @@ func (*Envelope_Directory) isEnvelope_Body() {}
 func (*Envelope_Vouch) isEnvelope_Body() {}
 
 func (*Envelope_CallBack) isEnvelope_Body() {}
+
+func (*Envelope_Placement) isEnvelope_Body() {}
 
 // Detour passes through one replica of the sender's or the receiver's group.
 type Detour struct {
@@ -303,6 +320,60 @@ func (x *Detour) GetEnvelope() *Envelope {
 	return nil
 }
 
+// Placement says where the replicas of the sender's group are, once it has gained or moved some.
+type Placement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Number rises with each such change.
+	Number        uint32   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Placement) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Address names a replica or an agent.
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +386,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Address) GetGroup() uint32 {
@@ -377,7 +448,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
+	mi := &file_tutti_wire_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +460,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
+	mi := &file_tutti_wire_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +473,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Copied) GetNumber() uint64 {
@@ -424,7 +495,7 @@ var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/arbiter.proto\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\x96\x04\n" +
+	"tutti.wire\x1a\x18tutti/wire/arbiter.proto\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xce\x04\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
@@ -436,13 +507,17 @@ const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12)\n" +
 	"\x05vouch\x18\n" +
 	" \x01(\v2\x11.tutti.wire.VouchH\x00R\x05vouch\x12\x1e\n" +
-	"\tcall_back\x18\xd8\x04 \x01(\bH\x00R\bcallBack\x12*\n" +
+	"\tcall_back\x18\xd8\x04 \x01(\bH\x00R\bcallBack\x126\n" +
+	"\tplacement\x18\xe2\x04 \x01(\v2\x15.tutti.wire.PlacementH\x00R\tplacement\x12*\n" +
 	"\x06copied\x18\x06 \x01(\v2\x12.tutti.wire.CopiedR\x06copiedB\x06\n" +
 	"\x04body\"\x88\x01\n" +
 	"\x06Detour\x12'\n" +
 	"\x04from\x18\x01 \x01(\v2\x13.tutti.wire.AddressR\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.tutti.wire.AddressR\x02to\x120\n" +
-	"\benvelope\x18\x03 \x01(\v2\x14.tutti.wire.EnvelopeR\benvelope\"O\n" +
+	"\benvelope\x18\x03 \x01(\v2\x14.tutti.wire.EnvelopeR\benvelope\"A\n" +
+	"\tPlacement\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"O\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\rR\x05agent\x12\x18\n" +
@@ -463,40 +538,42 @@ func file_tutti_wire_envelope_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_envelope_proto_rawDescData
 }
 
-var file_tutti_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_envelope_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: tutti.wire.Envelope
 	(*Detour)(nil),         // 1: tutti.wire.Detour
-	(*Address)(nil),        // 2: tutti.wire.Address
-	(*Copied)(nil),         // 3: tutti.wire.Copied
-	(*Stamp)(nil),          // 4: tutti.wire.Stamp
-	(*ReplicaMessage)(nil), // 5: tutti.wire.ReplicaMessage
-	(*Segment)(nil),        // 6: tutti.wire.Segment
-	(*Revocations)(nil),    // 7: tutti.wire.Revocations
-	(*Relayed)(nil),        // 8: tutti.wire.Relayed
-	(*Join)(nil),           // 9: tutti.wire.Join
-	(*Directory)(nil),      // 10: tutti.wire.Directory
-	(*Vouch)(nil),          // 11: tutti.wire.Vouch
+	(*Placement)(nil),      // 2: tutti.wire.Placement
+	(*Address)(nil),        // 3: tutti.wire.Address
+	(*Copied)(nil),         // 4: tutti.wire.Copied
+	(*Stamp)(nil),          // 5: tutti.wire.Stamp
+	(*ReplicaMessage)(nil), // 6: tutti.wire.ReplicaMessage
+	(*Segment)(nil),        // 7: tutti.wire.Segment
+	(*Revocations)(nil),    // 8: tutti.wire.Revocations
+	(*Relayed)(nil),        // 9: tutti.wire.Relayed
+	(*Join)(nil),           // 10: tutti.wire.Join
+	(*Directory)(nil),      // 11: tutti.wire.Directory
+	(*Vouch)(nil),          // 12: tutti.wire.Vouch
 }
 var file_tutti_wire_envelope_proto_depIdxs = []int32{
-	4,  // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
-	5,  // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
-	6,  // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
-	7,  // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
+	5,  // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
+	6,  // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
+	7,  // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
+	8,  // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
 	1,  // 4: tutti.wire.Envelope.detour:type_name -> tutti.wire.Detour
-	8,  // 5: tutti.wire.Envelope.relayed:type_name -> tutti.wire.Relayed
-	9,  // 6: tutti.wire.Envelope.join:type_name -> tutti.wire.Join
-	10, // 7: tutti.wire.Envelope.directory:type_name -> tutti.wire.Directory
-	11, // 8: tutti.wire.Envelope.vouch:type_name -> tutti.wire.Vouch
-	3,  // 9: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
-	2,  // 10: tutti.wire.Detour.from:type_name -> tutti.wire.Address
-	2,  // 11: tutti.wire.Detour.to:type_name -> tutti.wire.Address
-	0,  // 12: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 5: tutti.wire.Envelope.relayed:type_name -> tutti.wire.Relayed
+	10, // 6: tutti.wire.Envelope.join:type_name -> tutti.wire.Join
+	11, // 7: tutti.wire.Envelope.directory:type_name -> tutti.wire.Directory
+	12, // 8: tutti.wire.Envelope.vouch:type_name -> tutti.wire.Vouch
+	2,  // 9: tutti.wire.Envelope.placement:type_name -> tutti.wire.Placement
+	4,  // 10: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
+	3,  // 11: tutti.wire.Detour.from:type_name -> tutti.wire.Address
+	3,  // 12: tutti.wire.Detour.to:type_name -> tutti.wire.Address
+	0,  // 13: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_envelope_proto_init() }
@@ -520,6 +597,7 @@ func file_tutti_wire_envelope_proto_init() {
 		(*Envelope_Directory)(nil),
 		(*Envelope_Vouch)(nil),
 		(*Envelope_CallBack)(nil),
+		(*Envelope_Placement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -527,7 +605,7 @@ func file_tutti_wire_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_envelope_proto_rawDesc), len(file_tutti_wire_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,8 @@ type chaos struct {
 	spoiled *machine
 	// calmUntil holds off faults.
 	calmUntil core.Time
+	// growing spares every disk.
+	growing bool
 }
 
 // runFaults returns a digest of the run.
@@ -173,7 +175,7 @@ func (c *chaos) fault() {
 
 func (c *chaos) spoil(m *machine) {
 	last := c.spoiled
-	if len(c.replicas()) == 1 || last != nil && last != m && (last.process == nil || !last.replica.Recovered()) {
+	if len(c.replicas()) == 1 || c.growing || last != nil && last != m && (last.process == nil || !last.replica.Recovered()) {
 		return
 	}
 	m.crash()

@@ -203,7 +203,7 @@ func TestTheWrongFolderIsRefused(t *testing.T) {
 	for want, change := range map[string]func(*replica.Config){
 		`belongs to site "test", not "other"`: func(c *replica.Config) { c.Site = siteOf(t, "other", 3, "a") },
 		"add clusters only at the end":        func(c *replica.Config) { c.Site = siteOf(t, "test", 3, "b", "a") },
-		"a group's size cannot change":        func(c *replica.Config) { c.Site = siteOf(t, "test", 5, "a") },
+		"a group can only gain replicas":      func(c *replica.Config) { c.Site = siteOf(t, "test", 1, "a") },
 		"replica 1 of a, not replica 2 of a":  func(c *replica.Config) { c.Addr.Replica = 2 },
 		"not replica 1 of the parent":         func(c *replica.Config) { c.Addr.Group = 0 },
 	} {

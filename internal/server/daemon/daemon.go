@@ -154,6 +154,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if d.Addr.Agent != 0 {
+		d.Site = d.Site.WithRoomToGrow(d.Addr.Group)
+	}
 	d.inbox = newInbox(d.batchSize())
 	if d.Hooks != nil {
 		d.log.Warn("fault hooks are on: this site is for tests")

@@ -180,6 +180,9 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 	if restore := g.credential.Restore; restore != 0 {
 		w.Header().Set(endpoint.RestoreHeader, strconv.FormatUint(restore, 10))
 	}
+	if placement := g.credential.Schedulers[g.credential.Addr.Group].Placement; placement != 0 {
+		w.Header().Set(endpoint.PlacementHeader, strconv.FormatUint(uint64(placement), 10))
+	}
 	if digest := g.credential.Revoked.ReplicaDigest(); digest != "" {
 		w.Header().Set(endpoint.RevokedHeader, digest)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/site"
 	"tutti/internal/server/transport"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
@@ -16,16 +15,42 @@ import (
 
 // checkRollable refuses, before anything has changed, a restart that would take a
 // scheduler out of service.
-func (s *Site) checkRollable(ctx context.Context, caller admin.Caller, before site.Roster) error {
+func (s *Site) checkRollable(ctx context.Context, caller admin.Caller, revision *folder.Revision) error {
 	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
 	if len(running) == 0 {
 		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
 	}
+	if err := CheckMovedReplicas(ctx, revision); err != nil {
+		return err
+	}
+	running = slices.DeleteFunc(running, func(a core.Addr) bool { return slices.Contains(revision.Moved, a) })
 	if err := cmp.Or(caller.Probe(ctx, running)...); err != nil {
 		return fmt.Errorf("nothing was restarted, because of %w\n"+
-			"A new address, or an upgrade, needs `tutti down` and `tutti up`", err)
+			"An upgrade to another format needs `tutti down` and `tutti up`", err)
 	}
-	return s.checkMoves(ctx, caller, before)
+	return s.checkMoves(ctx, caller, revision.Before)
+}
+
+// CheckMovedReplicas refuses a revision that moves more replicas than their schedulers can do without.
+func CheckMovedReplicas(ctx context.Context, revision *folder.Revision) error {
+	caller, err := admin.For(revision.Authority)
+	if err != nil {
+		return err
+	}
+	caller.Directory = revision.Was
+	return caller.CheckMoving(ctx, revision.Moved)
+}
+
+// stopMoved makes the replicas that have new addresses ones to start. It comes before the revision is saved, so that
+// a restart which is cut short leaves none at an address that the site has forgotten.
+func (s *Site) stopMoved(moved []core.Addr) error {
+	for _, addr := range moved {
+		s.processes[addr] = newProcess(s, addr)
+		if _, err := stopHolder(s.processes[addr].folder); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // roll restarts the replicas that were already running, one scheduler after another.
@@ -76,10 +101,19 @@ func (s *Site) restart(addr core.Addr) error {
 	return p.locked((*process).start)
 }
 
-// awaitWhole returns a group's leader, once the group could lose any one replica.
+// awaitWhole returns a group's leader, once the group could lose any one replica. A new replica must answer,
+// but it has no vote, and so is not ready, until all the others have been restarted.
 func (s *Site) awaitWhole(ctx context.Context, group int) (leader core.Addr, err error) {
 	err = s.whileSound(ctx, func(ctx context.Context) error {
-		if err := s.awaitMembers(ctx, folder.Replicas(s.Config, group)); err != nil {
+		replicas, caller := folder.Replicas(s.Config, group), admin.Caller{Credential: s.Admin}
+		var listed int
+		for listed, err = caller.ListedByAll(ctx, replicas); err != nil; listed, err = caller.ListedByAll(ctx, replicas) {
+			if ctx.Err() != nil {
+				return err
+			}
+			time.Sleep(probeInterval)
+		}
+		if err := s.awaitMembers(ctx, replicas[:listed]); err != nil {
 			return err
 		}
 		leader, err = s.Leader(ctx, group)

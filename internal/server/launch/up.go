@@ -168,7 +168,7 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		return err
 	}
 	if s.options.Restart != nil {
-		err = s.checkRollable(ctx, caller, revision.Before)
+		err = s.checkRollable(ctx, caller, revision)
 	} else {
 		err = s.checkJoinable(text, revision.Edited)
 	}
@@ -182,6 +182,9 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		err = s.drainAhead(ctx, caller)
 	} else if err == nil {
 		s.noteUnlisted(ctx, caller)
+	}
+	if err == nil && s.options.Restart != nil {
+		err = s.stopMoved(revision.Moved)
 	}
 	if err == nil {
 		s.Drained = append(s.Drained, drainResliced(s.Config, revision.Before)...)

@@ -54,17 +54,16 @@ func otherRelease(protocols []string) error {
 }
 
 func (t *Transport) keepDialling(l *link) {
-	address := t.Credential.Address(l.peer)
 	complaints := map[bool]bool{}
 	// complain logs one failure to connect, and one to shake hands, for each outage.
 	complain := func(connected bool, err error) {
 		if !complaints[connected] && t.ctx.Err() == nil {
 			complaints[connected] = true
-			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
+			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", t.awaitAddress(l), "error", err)
 		}
 	}
 	for {
-		raw := t.connect(address, func(err error) { complain(false, err) })
+		raw := t.connect(l, func(err error) { complain(false, err) })
 		if raw == nil {
 			return
 		}
@@ -109,7 +108,7 @@ func AgentsReturn(c *site.Cluster) time.Duration { return 2 * agentsRedial(c) }
 // A replica's attempts overlap, so that one whose packets were lost does not delay
 // the next. An agent's do not: among thousands, attempts are slow because there
 // are too many, and more would make them slower.
-func (t *Transport) connect(address string, failed func(error)) net.Conn {
+func (t *Transport) connect(l *link, failed func(error)) net.Conn {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	type result struct {
@@ -117,7 +116,7 @@ func (t *Transport) connect(address string, failed func(error)) net.Conn {
 		err  error
 	}
 	results := make(chan result)
-	attempt := func() {
+	attempt := func(address string) {
 		conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 		select {
 		case results <- result{conn, err}:
@@ -133,7 +132,7 @@ func (t *Transport) connect(address string, failed func(error)) net.Conn {
 		case <-ctx.Done():
 			return nil
 		case <-next.C:
-			go attempt()
+			go attempt(t.awaitAddress(l))
 			if overlap {
 				next.Reset(t.redialPause())
 			}

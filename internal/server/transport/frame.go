@@ -83,10 +83,7 @@ func (t *Transport) read(l *link, in *connection) error {
 		limit = maxMemberFrame
 	}
 	for {
-		if _, err := io.ReadFull(in, header); err != nil {
-			return err
-		}
-		envelope, err := readEnvelope(in, int(binary.BigEndian.Uint32(header)), limit)
+		envelope, err := readFrame(in, header, limit)
 		if err != nil {
 			return err
 		}
@@ -94,6 +91,13 @@ func (t *Transport) read(l *link, in *connection) error {
 			return err
 		}
 	}
+}
+
+func readFrame(in io.Reader, header []byte, limit int) (*wire.Envelope, error) {
+	if _, err := io.ReadFull(in, header); err != nil {
+		return nil, err
+	}
+	return readEnvelope(in, int(binary.BigEndian.Uint32(header)), limit)
 }
 
 func readEnvelope(in io.Reader, size, limit int) (*wire.Envelope, error) {

@@ -96,6 +96,9 @@ func (t *Transport) attach(l *link, c *connection) error {
 	}
 	l.conn, l.queue = c, nil
 	t.tell(l, t.Credential.Revoked.All())
+	if placement := t.ownPlacement(l.peer); placement != nil {
+		l.enqueue(placement)
+	}
 	switch {
 	case t.member == nil:
 	case l.peer.Agent == 0:

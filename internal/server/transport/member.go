@@ -126,8 +126,9 @@ func (t *Transport) keepAttached(l *link) {
 
 // keepVisiting dials a replica whenever there is a reason to.
 func (t *Transport) keepVisiting(l *link) {
-	m, address := t.member, t.Credential.Address(l.peer)
-	t.rest(m.rota.firstTry((t.self.Agent+l.peer.Replica)%len(t.cluster.Replicas)), m.rota.letIn)
+	m := t.member
+	t.awaitAddress(l)
+	t.rest(m.rota.firstTry((t.self.Agent+l.peer.Replica)%len(t.Addresses(t.self.Group))), m.rota.letIn)
 	again, failed, rejections := false, false, 0
 	for t.ctx.Err() == nil {
 		if !m.hasReason(l) && t.relays.list(m.block.Relays) != nil {
@@ -138,6 +139,7 @@ func (t *Transport) keepVisiting(l *link) {
 		if (again || m.rota.turnedAway.Load()) && !t.rest(m.rota.untilTurn(rejections), nil) {
 			return
 		}
+		address := t.awaitAddress(l)
 		err := t.attempt(l, address)
 		if err != nil && !failed && t.ctx.Err() == nil {
 			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
@@ -159,13 +161,20 @@ func (m *member) hasReason(l *link) bool {
 
 // sendsToReplicas notes that the process wants the direct way. It visits every replica, since any may lead next.
 func (t *Transport) sendsToReplicas() {
-	m, now := t.member, time.Now()
+	m := t.member
+	m.mu.Lock()
+	settled := !m.settledAt.IsZero() && !time.Now().Before(m.settledAt)
+	m.mu.Unlock()
+	if settled {
+		t.visitReplicas()
+	}
+}
+
+func (t *Transport) visitReplicas() {
+	m := t.member
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.settledAt.IsZero() || now.Before(m.settledAt) {
-		return
-	}
-	m.visitUntil = now.Add(visitLasts)
+	m.visitUntil = time.Now().Add(visitLasts)
 	for i := range t.cluster.Replicas {
 		t.links[t.replica(i+1)].wakeDialler()
 	}

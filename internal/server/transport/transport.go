@@ -65,6 +65,9 @@ type Transport struct {
 	cancel  context.CancelFunc
 	dialers sync.WaitGroup
 
+	placements placements
+	moved      atomic.Pointer[func()]
+
 	relays addressBook
 	// secret and crowd are a replica's. It derives its agents' keys from the secret.
 	secret []byte
@@ -81,6 +84,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{Config: config, self: self, cluster: config.Site.Group(self.Group), links: map[core.Addr]*link{}, secret: secret}
+	t.placements.later = map[int]*wire.Placement{}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if self.Agent != 0 && t.cluster.Relayed() {
 		t.member = &member{block: t.cluster.BlockOf(self.Agent), rota: newRota(crowdAround(t.Site, t.Credential.Directory, self.Group)), issuers: map[int]uint64{}, held: map[int]uint64{}}
@@ -124,6 +128,8 @@ func New(config Config) (*Transport, error) {
 	for peer, l := range t.links {
 		if t.dials(self, peer) {
 			t.dialers.Go(func() { t.keepDialling(l) })
+		} else if peer.Agent == 0 && t.ownPlacement(peer) != nil {
+			t.dialers.Go(func() { t.keepAnnouncing(l) })
 		}
 	}
 	return t, nil
@@ -196,6 +202,10 @@ func (t *Transport) Accept(conn *tls.Conn) {
 		t.dismiss(conn, id, []byte{welcome})
 	}
 	l := t.links[id.Addr]
+	if err == nil && !id.IsUser() && l != nil && t.self.Agent == 0 && !t.dials(id.Addr, t.self) {
+		t.hearAnnouncement(l, conn)
+		return
+	}
 	if err == nil && (id.IsUser() || l == nil || !t.dials(id.Addr, t.self)) {
 		err = errors.New("its credential is not that of a process which dials this one")
 	}
@@ -222,6 +232,8 @@ func (t *Transport) deliver(l *link, c *connection, envelope *wire.Envelope) err
 		news, err := t.Credential.Revoked.Merge(body.Revocations.GetAll())
 		t.Spread(news)
 		return err
+	case *wire.Envelope_Placement:
+		t.takePlacement(l.peer, body.Placement)
 	case *wire.Envelope_Join:
 		if t.self.Agent == 0 && l.peer.Agent != 0 {
 			t.welcomeAgent(l, body.Join)

@@ -170,6 +170,10 @@ func (f Folder) loadAuthority(s *site.Site, rewound bool) (*pki.Authority, error
 	}
 	if rewound {
 		authority.Schedulers = authority.Schedulers[:min(len(authority.Schedulers), len(s.Clusters)+1)]
+		for group := range authority.Schedulers {
+			addresses := &authority.Schedulers[group].Addresses
+			*addresses = (*addresses)[:min(len(*addresses), len(s.Replicas(group)))]
+		}
 		for i, c := range s.Clusters[:len(authority.Schedulers)-1] {
 			authority.Schedulers[i+1].Layout, authority.Schedulers[i+1].Edits = c.Layouts[0], 0
 		}

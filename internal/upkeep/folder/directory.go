@@ -35,7 +35,7 @@ func layout(s *site.Site, group int) string {
 
 func mismatch(format string, args ...any) error {
 	return fmt.Errorf("the site file does not match the site: %s. Policy, accounts and addresses may change, "+
-		"and nodes and clusters may be added; a different site needs a new folder", fmt.Sprintf(format, args...))
+		"and nodes, clusters and replicas may be added; a different site needs a new folder", fmt.Sprintf(format, args...))
 }
 
 // Reconcile brings the directory in a credential up to date with a numbered site. It
@@ -49,8 +49,8 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 		return d, mismatch("it had %d clusters and now has %d", was, len(s.Clusters))
 	}
 	for group := range len(s.Clusters) + 1 {
-		replicas, cluster := s.Replicas(group), s.Group(group)
-		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas)), Since: issued.Restore}
+		replicas, cluster, placement := s.Replicas(group), s.Group(group), s.Placement(group)
+		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas)), Placement: placement.Number, Since: issued.Restore}
 		if now.OverSSH = cluster.OverSSH(); cluster != nil {
 			now.Layout, now.Edits = cluster.Layouts[len(cluster.Layouts)-1], uint32(len(cluster.Layouts)-1)
 		}
@@ -60,8 +60,8 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 			switch was := issued.Schedulers[group]; {
 			case was.Name != now.Name:
 				return d, mismatch("cluster %d was %s and is now %s", group, was.Name, now.Name)
-			case len(was.Addresses) != len(replicas):
-				return d, mismatch("%s had %d replicas and now has %d", was.Name, len(was.Addresses), len(replicas))
+			case len(was.Addresses) > len(replicas) || len(was.Addresses) < len(replicas) && len(placement.Addresses) != len(replicas):
+				return d, fmt.Errorf("%s had %d replicas and now has %d, which roster.toml does not record: %s", was.Name, len(was.Addresses), len(replicas), growHint)
 			case cluster != nil && !cluster.Had(was.Layout, was.Edits):
 				return d, fmt.Errorf("the nodes or agents of %s have changed, and roster.toml is missing or old: "+
 					"put back the files as they were; %s", was.Name, growHint)

@@ -45,6 +45,11 @@ func reservePorts(s *site.Site, first int) ([]string, reservation, error) {
 			}
 		}
 	}
+	return reserve(needed)
+}
+
+// reserve finds at least some number of loopback addresses.
+func reserve(needed int) ([]string, reservation, error) {
 	if needed == 0 {
 		return nil, nil, nil
 	}

@@ -13,12 +13,15 @@ import (
 )
 
 // A Revision is a site file that has been checked against a site, and that may add
-// nodes and clusters to it. Nothing changes until Save.
+// nodes, clusters and replicas to it. Nothing changes until Save.
 type Revision struct {
 	// Authority issues credentials for the revised site.
 	Authority *pki.Authority
 	// Added lists the processes that the site did not have.
 	Added []core.Addr
+	// Moved lists the replicas that have new addresses, and Was has the addresses from before.
+	Moved []core.Addr
+	Was   pki.Directory
 	// Edited says that the nodes or clusters differ from the roster's.
 	Edited bool
 	// Before is the roster as it was.
@@ -57,17 +60,8 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 		r.Edited = r.Edited || len(s.Clusters[i].Layouts) > len(was.Layouts)
 		r.Added = append(r.Added, Agents(s, i+1)[len(was.Agents):]...)
 	}
-	var spare []string
-	if spare, r.ports, err = reservePorts(s, len(roster.Clusters)+1); err != nil {
+	if err := r.place(); err != nil {
 		return nil, err
-	}
-	for _, c := range s.Clusters[len(roster.Clusters):] {
-		r.Added = append(append(r.Added, Replicas(s, c.Group)...), Agents(s, c.Group)...)
-		for i := range c.Replicas {
-			if c.Replicas[i].Address == "" {
-				c.Replicas[i].Address, spare = spare[0], spare[1:]
-			}
-		}
 	}
 	if r.Authority, err = f.Authority(s); err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -79,8 +73,13 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 // cut short, the same file can be given again.
 func (r *Revision) Save() error {
 	f := r.folder
-	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, initOnce); err != nil {
+	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, r.seed); err != nil {
 		return err
+	}
+	for _, addr := range r.Moved {
+		if err := r.reissue(addr); err != nil {
+			return err
+		}
 	}
 	return f.record(r.site, r.text, r.Authority)
 }

@@ -70,8 +70,8 @@ func mismatch(have, want *rows.ReplicaIdentity) string {
 			"so keep it, and add clusters only at the end", strings.Join(have.Clusters, ", "), strings.Join(want.Clusters, ", "))
 	case have.Group != want.Group || have.Replica != want.Replica:
 		return fmt.Sprintf("belongs to %s, not %s", describe(have), describe(want))
-	case have.Replicas != want.Replicas:
-		return fmt.Sprintf("belongs to a group of %d replicas, but the site file has %d: a group's size cannot change",
+	case have.Replicas > want.Replicas:
+		return fmt.Sprintf("belongs to a group of %d replicas, but the site file has %d: a group can only gain replicas",
 			have.Replicas, want.Replicas)
 	}
 	return ""
