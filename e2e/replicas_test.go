@@ -13,9 +13,12 @@ import (
 	"tutti/internal/contract/pki"
 )
 
-// withReplicas returns the small site with some number of replicas in each scheduler. Birch's agents are behind relays.
+// wideSite keeps up with a flood of jobs.
+var wideSite = strings.Replace(smallSite, "ash[1-4]", "ash[1-200]", 1)
+
+// withReplicas returns that site with some number of replicas in each scheduler. Birch's agents are behind relays.
 func withReplicas(count int) string {
-	text := strings.ReplaceAll(smallSite, "[[cluster.nodes]]", fmt.Sprintf("replicas = %d\n[[cluster.nodes]]", count))
+	text := strings.ReplaceAll(wideSite, "[[cluster.nodes]]", fmt.Sprintf("replicas = %d\n[[cluster.nodes]]", count))
 	text = strings.Replace(text, `name = "birch"`, "name = \"birch\"\nnodes_per_agent = 1\nagents_per_relay = 4", 1)
 	return fmt.Sprintf("%s[parent]\nreplicas = %d\n", text, count)
 }
@@ -24,23 +27,25 @@ func TestSchedulersGainReplicasUnderLoad(t *testing.T) {
 	sh, s := newOperatedSite(t, withReplicas(1))
 	sh.run(0, "credential", "alice")
 	job, before := s.running(s.spec(1, time.Hour, "sleep 600")), s.pids()
-	stop := s.flood([]string{"ash"}, []string{"birch"})
+	moved := strings.Replace(withReplicas(1), "[parent]\nreplicas = 1", "[parent]\nreplicas = ['127.0.0.2:7400']", 1)
+	sh.shows(sh.run(1, "restart", "--site", writeFile(t, "moved.toml", moved)), "give it three first")
+	stop := s.flood([]string{"ash"})
 	sh.shows(sh.run(0, "restart", "--site", writeFile(t, "three.toml", withReplicas(3))), "restarted 3 processes, and started 6 more")
 	ids := stop()
 
 	// Neither the agents nor the credentials were made with the replicas that are then left.
 	s.terminate("ash-replica-1")
 	s.terminate("birch-replica-1")
-	ids = append(ids, s.finish(s.submit(simulated(3, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
+	ids = append(ids, s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
 	sh.shows(sh.run(0, "queue", "--credential", filepath.Join(sh.home, "alice.pem"), "--timeout", "1m"), fmt.Sprint(job.Summary.Id))
 
-	stop = s.flood([]string{"ash"}, []string{"birch"})
+	stop = s.flood([]string{"ash"})
 	sh.run(0, "restart", "--site", writeFile(t, "five.toml", withReplicas(5)))
-	for _, name := range []string{"parent-replica-1", "parent-replica-2", "birch-replica-2", "birch-replica-3"} {
+	for _, name := range []string{"ash-replica-2", "ash-replica-3", "parent-replica-1", "parent-replica-2", "birch-replica-2", "birch-replica-3"} {
 		s.terminate(name)
 	}
 	ids = append(ids, stop()...)
-	ids = append(ids, s.finish(s.submit(simulated(3, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
+	ids = append(ids, s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
 	s.stillRunning(job)
 	sh.run(0, "cancel", fmt.Sprint(job.Summary.Id))
 	s.allComplete(ids)
@@ -57,14 +62,14 @@ func (s *site) movedTo(host string, numbers ...int) string {
 	for _, number := range numbers {
 		addresses[number-1] = strings.Replace(addresses[number-1], "127.0.0.1", host, 1)
 	}
-	return writeFile(s.T, "moved.toml", strings.Replace(smallSite, `name = "ash"`, `name = "ash"`+"\nreplicas = [\""+strings.Join(addresses, `", "`)+`"]`, 1))
+	return writeFile(s.T, "moved.toml", strings.Replace(wideSite, `name = "ash"`, `name = "ash"`+"\nreplicas = [\""+strings.Join(addresses, `", "`)+`"]`, 1))
 }
 
 func TestEveryReplicaMovesInTurnAndNoAgentOrUserIsTold(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
+	sh, s := newOperatedSite(t, wideSite)
 	sh.run(0, "credential", "alice")
 	job := s.running(s.spec(1, time.Hour, "sleep 600"))
-	sh.shows(sh.run(1, "restart", "--site", s.movedTo("127.0.0.2", 1, 3)), "replicas 1 and 3 of ash would both move")
+	sh.shows(sh.run(1, "restart", "--site", s.movedTo("127.0.0.2", 1, 3)), "ash would lose its majority")
 	s.terminate("ash-replica-2")
 	sh.shows(sh.run(1, "grow", "--site", s.movedTo("127.0.0.2", 1)), "ash would lose its majority", "ash-replica-2 at")
 
@@ -72,7 +77,7 @@ func TestEveryReplicaMovesInTurnAndNoAgentOrUserIsTold(t *testing.T) {
 	for _, number := range []int{2, 1, 3} {
 		sh.run(0, "restart", "--site", s.movedTo("127.0.0.2", number))
 	}
-	ids := append(stop(), s.finish(s.submit(simulated(3, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
+	ids := append(stop(), s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
 	sh.shows(sh.run(0, "queue", "--credential", filepath.Join(sh.home, "alice.pem"), "--timeout", "1m"), fmt.Sprint(job.Summary.Id))
 	s.stillRunning(job)
 	sh.run(0, "cancel", fmt.Sprint(job.Summary.Id))
@@ -81,7 +86,7 @@ func TestEveryReplicaMovesInTurnAndNoAgentOrUserIsTold(t *testing.T) {
 
 // The others dial replica 1, and the old one is left running.
 func TestAReplicaOnANewMachineJoinsBeforeAnyOtherIsRestarted(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
+	sh, s := newOperatedSite(t, wideSite)
 	job := s.running(s.spec(1, time.Hour, "sleep 600"))
 	sh.shows(sh.run(0, "grow", "--site", s.movedTo("127.0.0.2", 1)), "processes/ash-replica-1/credential.pem")
 	m := machine{s, t.TempDir(), nil}
@@ -98,6 +103,6 @@ func TestAReplicaOnANewMachineJoinsBeforeAnyOtherIsRestarted(t *testing.T) {
 		return strings.Contains(string(log), "recovered") && len(must(s.client.Status(s.ctx, "ash"))(t).Warnings) == 0
 	})
 	s.terminate("ash-replica-2")
-	s.finish(s.submit(simulated(3, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
 	s.stillRunning(job)
 }

@@ -28,6 +28,7 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
+	d.network.OnMove(func() { _, _ = d.publishRoute() }) // It fails only if the next call does.
 	if scripts.Host.PorterEnv, err = d.publishRoute(); err != nil {
 		return err
 	}

@@ -166,7 +166,7 @@ func (d *daemon) boards(passage *wire.Passage) []tether.Dialer {
 
 // waysTo begins with any replica, so that they share the load.
 func (d *daemon) waysTo(group int, passage *wire.Passage) []tether.Dialer {
-	addresses := d.credential.Schedulers[group].Addresses
+	addresses := d.network.Addresses(group)
 	first := rand.IntN(len(addresses))
 	return waysAt(slices.Concat(addresses[first:], addresses[:first]), d.credential, group, passage)
 }

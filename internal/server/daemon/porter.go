@@ -33,7 +33,7 @@ type route struct {
 func (d *daemon) publishRoute() ([]string, error) {
 	site, noSite := filepath.Abs(string(d.Folder))
 	home, noHome := filepath.Abs(string(d.home))
-	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr.Group, d.credential.Schedulers[d.Addr.Group].Addresses})
+	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr.Group, d.network.Addresses(d.Addr.Group)})
 	if err := os.WriteFile(filepath.Join(home, routeFile), text, 0o600); err != nil {
 		d.log.Warn("visits and tunnels that are open keep the replicas' addresses that they have", "cause", err)
 	}
