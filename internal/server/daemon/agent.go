@@ -28,8 +28,9 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
-	d.network.OnMove(func() { _, _ = d.publishRoute() }) // It fails only if the next call does.
-	if scripts.Host.PorterEnv, err = d.publishRoute(); err != nil {
+	publish := func() ([]string, error) { return d.publishRoute(d.network.Addresses(d.Addr.Group)) }
+	d.network.OnMove(func() { _, _ = publish() }) // It fails only if the next call does.
+	if scripts.Host.PorterEnv, err = publish(); err != nil {
 		return err
 	}
 	scripts.UseBoards(d.boards)

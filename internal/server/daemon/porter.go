@@ -30,10 +30,10 @@ type route struct {
 }
 
 // publishRoute tells the porters that are running, and returns the environment for new ones.
-func (d *daemon) publishRoute() ([]string, error) {
+func (d *daemon) publishRoute(addresses []string) ([]string, error) {
 	site, noSite := filepath.Abs(string(d.Folder))
 	home, noHome := filepath.Abs(string(d.home))
-	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr.Group, d.network.Addresses(d.Addr.Group)})
+	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr.Group, addresses})
 	if err := os.WriteFile(filepath.Join(home, routeFile), text, 0o600); err != nil {
 		d.log.Warn("visits and tunnels that are open keep the replicas' addresses that they have", "cause", err)
 	}

@@ -5,15 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/contract/pki"
 	"tutti/internal/upkeep/folder"
 )
 
 func TestAPorterCallsTheReplicasOfTheLatestAgent(t *testing.T) {
 	home := folder.Process(t.TempDir())
 	start := func(addresses ...string) (r route) {
-		d := &daemon{home: home, credential: &pki.Credential{Directory: pki.Directory{Schedulers: []pki.Scheduler{{Addresses: addresses}}}}}
-		if env, err := d.publishRoute(); err != nil || json.Unmarshal([]byte(strings.TrimPrefix(env[0], routeName+"=")), &r) != nil {
+		d := &daemon{home: home}
+		if env, err := d.publishRoute(addresses); err != nil || json.Unmarshal([]byte(strings.TrimPrefix(env[0], routeName+"=")), &r) != nil {
 			t.Fatal(env, err)
 		}
 		return r
