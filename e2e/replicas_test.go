@@ -57,10 +57,10 @@ func TestSchedulersGainReplicasUnderLoad(t *testing.T) {
 }
 
 // movedTo returns a site file in which some of ash's replicas are on another host.
-func (s *site) movedTo(host string, numbers ...int) string {
+func (s *site) movedTo(numbers ...int) string {
 	addresses := slices.Clone(must(pki.Load(s.Folder.Credential()))(s).Schedulers[ash].Addresses)
 	for _, number := range numbers {
-		addresses[number-1] = strings.Replace(addresses[number-1], "127.0.0.1", host, 1)
+		addresses[number-1] = strings.Replace(addresses[number-1], "127.0.0.1", "127.0.0.2", 1)
 	}
 	return writeFile(s.T, "moved.toml", strings.Replace(wideSite, `name = "ash"`, `name = "ash"`+"\nreplicas = [\""+strings.Join(addresses, `", "`)+`"]`, 1))
 }
@@ -69,13 +69,13 @@ func TestEveryReplicaMovesInTurnAndNoAgentOrUserIsTold(t *testing.T) {
 	sh, s := newOperatedSite(t, wideSite)
 	sh.run(0, "credential", "alice")
 	job := s.running(s.spec(1, time.Hour, "sleep 600"))
-	sh.shows(sh.run(1, "restart", "--site", s.movedTo("127.0.0.2", 1, 3)), "ash would lose its majority")
+	sh.shows(sh.run(1, "restart", "--site", s.movedTo(1, 3)), "ash would lose its majority")
 	s.terminate("ash-replica-2")
-	sh.shows(sh.run(1, "grow", "--site", s.movedTo("127.0.0.2", 1)), "ash would lose its majority", "ash-replica-2 at")
+	sh.shows(sh.run(1, "grow", "--site", s.movedTo(1)), "ash would lose its majority", "ash-replica-2 at")
 
 	stop := s.flood([]string{"ash"})
 	for _, number := range []int{2, 1, 3} {
-		sh.run(0, "restart", "--site", s.movedTo("127.0.0.2", number))
+		sh.run(0, "restart", "--site", s.movedTo(number))
 	}
 	ids := append(stop(), s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
 	sh.shows(sh.run(0, "queue", "--credential", filepath.Join(sh.home, "alice.pem"), "--timeout", "1m"), fmt.Sprint(job.Summary.Id))
@@ -88,7 +88,7 @@ func TestEveryReplicaMovesInTurnAndNoAgentOrUserIsTold(t *testing.T) {
 func TestAReplicaOnANewMachineJoinsBeforeAnyOtherIsRestarted(t *testing.T) {
 	sh, s := newOperatedSite(t, wideSite)
 	job := s.running(s.spec(1, time.Hour, "sleep 600"))
-	sh.shows(sh.run(0, "grow", "--site", s.movedTo("127.0.0.2", 1)), "processes/ash-replica-1/credential.pem")
+	sh.shows(sh.run(0, "grow", "--site", s.movedTo(1)), "processes/ash-replica-1/credential.pem")
 	m := machine{s, t.TempDir(), nil}
 	home := filepath.Join("processes", "ash-replica-1")
 	check(t, os.MkdirAll(filepath.Join(m.dir, home), 0o700))
