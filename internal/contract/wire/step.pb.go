@@ -81,6 +81,7 @@ type Errand struct {
 	//	*Errand_Allocator
 	//	*Errand_Onward
 	//	*Errand_Probe
+	//	*Errand_Forward
 	Body          isErrand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,6 +160,15 @@ func (x *Errand) GetProbe() *Probe {
 	return nil
 }
 
+func (x *Errand) GetForward() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Forward); ok {
+			return x.Forward
+		}
+	}
+	return false
+}
+
 type isErrand_Body interface {
 	isErrand_Body()
 }
@@ -182,6 +192,11 @@ type Errand_Probe struct {
 	Probe *Probe `protobuf:"bytes,4,opt,name=probe,proto3,oneof"`
 }
 
+type Errand_Forward struct {
+	// Forward makes the rest of the connection a yamux session, each of whose streams begins with an onward errand.
+	Forward bool `protobuf:"varint,5,opt,name=forward,proto3,oneof"`
+}
+
 func (*Errand_Tasks) isErrand_Body() {}
 
 func (*Errand_Allocator) isErrand_Body() {}
@@ -189,6 +204,8 @@ func (*Errand_Allocator) isErrand_Body() {}
 func (*Errand_Onward) isErrand_Body() {}
 
 func (*Errand_Probe) isErrand_Body() {}
+
+func (*Errand_Forward) isErrand_Body() {}
 
 // A Probe asks a node whether it is cut off from any of some others.
 type Probe struct {
@@ -2121,12 +2138,13 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa3\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xbf\x01\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
 	"\x06onward\x18\x03 \x01(\v2\x14.tutti.wire.EndpointH\x00R\x06onward\x12)\n" +
-	"\x05probe\x18\x04 \x01(\v2\x11.tutti.wire.ProbeH\x00R\x05probeB\x06\n" +
+	"\x05probe\x18\x04 \x01(\v2\x11.tutti.wire.ProbeH\x00R\x05probe\x12\x1a\n" +
+	"\aforward\x18\x05 \x01(\bH\x00R\aforwardB\x06\n" +
 	"\x04body\"%\n" +
 	"\x05Probe\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"P\n" +
@@ -2366,6 +2384,7 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Allocator)(nil),
 		(*Errand_Onward)(nil),
 		(*Errand_Probe)(nil),
+		(*Errand_Forward)(nil),
 	}
 	file_tutti_wire_step_proto_msgTypes[9].OneofWrappers = []any{
 		(*ToTasks_Carried)(nil),

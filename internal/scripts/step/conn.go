@@ -29,6 +29,12 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, 
 
 // Guard makes an endpoint of a TCP listener, with a configuration from Lock.
 func Guard(listener net.Listener, lock *tls.Config) net.Listener {
+	if socket, ok := listener.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			// Every caller speaks first. So the tries of Routes, which say nothing, need not wake this process.
+			_ = raw.Control(func(fd uintptr) { setOption(fd, unix.TCP_DEFER_ACCEPT, int64(probe/time.Second)) }) // One that is closed has no callers.
+		}
+	}
 	return tls.NewListener(&junction{Listener: listener, lock: lock, streams: map[streamName]*incoming{}}, lock)
 }
 
@@ -94,5 +100,5 @@ func setPace(fd uintptr, brisk bool) {
 }
 
 func setOption(fd uintptr, option int, value int64) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, int(value)) // Without it, a step is only slower after a cut.
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, int(value)) // Without it, a step is only slower.
 }

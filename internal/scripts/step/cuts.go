@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,7 +56,7 @@ func cutAmong(ctx context.Context, through []*wire.Endpoint, roster *wire.Roster
 		}
 		calls.Go(func() error {
 			began := time.Now()
-			err := callFor(ctx, way, &wire.Errand{Body: &wire.Errand_Probe{Probe: probe}}, func(_ *Link, answer *wire.Reception) error {
+			err := callFor(ctx, nil, way, &wire.Errand{Body: &wire.Errand_Probe{Probe: probe}}, func(_ *Link, answer *wire.Reception) error {
 				cut.CompareAndSwap(false, answer.CutOff)
 				return nil
 			})
@@ -70,27 +71,33 @@ func cutAmong(ctx context.Context, through []*wire.Endpoint, roster *wire.Roster
 // Survey has each node of a roster watch its routes to the others, and reports whether all took that up.
 // The first node's are watched at its endpoint if it has one, and otherwise in own.
 func Survey(roster *wire.Roster, first *wire.Endpoint, own *Routes, more ...string) bool {
-	var calls errgroup.Group
-	calls.SetLimit(rollWidth)
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	if first == nil {
+		checks.Go(func() { own.Check(append(peersOf(roster, 0), more...)) })
+	}
+	var endpoints []*wire.Endpoint
+	var probes []*wire.Probe
 	for i, endpoint := range roster.Endpoints {
 		if i == 0 {
 			endpoint = first
 		}
-		calls.Go(func() error {
-			peers := peersOf(roster, i)
-			if i == 0 && first == nil {
-				own.Check(append(peers, more...))
-			}
-			if endpoint.GetAddress() == "" || peers == nil {
-				return nil
-			}
-			ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
-			defer cancel()
-			errand := &wire.Errand{Body: &wire.Errand_Probe{Probe: &wire.Probe{Addresses: peers}}}
-			return callFor(ctx, []*wire.Endpoint{endpoint}, errand, func(*Link, *wire.Reception) error { return nil })
-		})
+		if peers := peersOf(roster, i); endpoint.GetAddress() != "" && peers != nil {
+			endpoints, probes = append(endpoints, endpoint), append(probes, &wire.Probe{Addresses: peers})
+		}
 	}
-	return calls.Wait() == nil
+	told := make([]bool, len(endpoints))
+	tell := func(via forwarders, i int) error {
+		if told[i] {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+		defer cancel()
+		err := callFor(ctx, via, endpoints[i:i+1], &wire.Errand{Body: &wire.Errand_Probe{Probe: probes[i]}}, func(*Link, *wire.Reception) error { return nil })
+		told[i] = err == nil
+		return err
+	}
+	return len(endpoints) >= fewestForwarded && callEach(nil, endpoints, true, tell) == nil || callEach(nil, endpoints, false, tell) == nil
 }
 
 // PieceAddresses returns those of the first nodes of a script's other het groups.

@@ -49,6 +49,35 @@ func outOfReach(err error) bool {
 	return lookup || system && errno != syscall.ECONNREFUSED && errno != syscall.ECONNRESET
 }
 
+// open tries the endpoints of a way once, each through the one before.
+func open(ctx context.Context, way []*wire.Endpoint) (net.Conn, *Link, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, nil, err
+	}
+	lock, err := Lock(way[0].Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn, err := knock(ctx, net.Dialer{}, way[0].Address, lock)
+	if err != nil {
+		return nil, nil, err
+	}
+	link, err := leadOn(ctx, conn, way[1:])
+	return conn, link, err
+}
+
+// leadOn takes a connection through further endpoints. It closes it if that fails.
+func leadOn(ctx context.Context, conn net.Conn, way []*wire.Endpoint) (*Link, error) {
+	link := NewLink(conn, conn)
+	for _, endpoint := range way {
+		if _, err := ask(ctx, conn, link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
+			conn.Close()
+			return nil, err
+		}
+	}
+	return link, nil
+}
+
 // ask has an endpoint lead a connection on.
 func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*wire.Reception, error) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()

@@ -60,6 +60,7 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 	d := &driver{Job: j, parts: parts, tasks: tasks, streams: streams, codes: make([]int, len(tasks)), shrunk: context.Background()}
 	for _, p := range parts {
 		d.taskSets = append(d.taskSets, p.taskSets...)
+		defer p.chooseForwarders().close()
 	}
 	d.stop = sync.OnceFunc(func() {
 		d.hub.stopping()

@@ -2,7 +2,6 @@ package step
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
@@ -47,36 +47,47 @@ const (
 
 // A Link carries messages. Any goroutine may send, and one receives.
 type Link struct {
-	in  *bufio.Reader
-	mu  sync.Mutex
-	out *bufio.Writer
+	in *bufio.Reader
+	// mu guards out, and encoded, which is kept for its room.
+	mu      sync.Mutex
+	out     io.Writer
+	encoded []byte
 }
 
 // NewLink returns a link over the two halves of a connection.
 func NewLink(in io.Reader, out io.Writer) *Link {
-	return &Link{in: bufio.NewReader(in), out: bufio.NewWriterSize(out, 2*Chunk)}
+	return &Link{in: bufio.NewReader(in), out: out}
 }
 
 // Send returns no error, because Receive tells of a link that is broken.
 func (l *Link) Send(m proto.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, err := protodelim.MarshalTo(l.out, m); err == nil {
-		l.out.Flush()
+	encoded := encode(l.encoded[:0], m)
+	_, _ = l.out.Write(encoded)
+	if cap(encoded) <= 2*Chunk {
+		l.encoded = encoded
 	}
+}
+
+// encode appends a message with its length before it. One with text that is not UTF-8 is left out.
+func encode(to []byte, m proto.Message) []byte {
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(to, uint64(proto.Size(m))), m)
+	if err != nil {
+		return to
+	}
+	return encoded
 }
 
 // sendAll sends one message on many links, and encodes it once. It does not wait, so
 // that one node that is out of reach holds up no other.
 func sendAll(links []*Link, m proto.Message) {
-	var encoded bytes.Buffer
-	_, _ = protodelim.MarshalTo(&encoded, m) // Only text that is not UTF-8 could fail, and orders have none.
+	encoded := encode(nil, m)
 	for _, l := range links {
 		go func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			_, _ = l.out.Write(encoded.Bytes()) // As in Send.
-			l.out.Flush()
+			_, _ = l.out.Write(encoded) // As in Send.
 		}()
 	}
 }

@@ -3,7 +3,6 @@ package step
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +42,17 @@ func (r Roll) AddTo(state *wire.ShareState) {
 // CallRoll asks the other nodes of a script that has exited whether they still stand by for it. If it
 // has failed, it also asks whether they can reach each other. The roster may be nil.
 func CallRoll(order *wire.StartShare, roster *wire.Roster, failed bool) (roll Roll) {
+	if !failed && len(roster.GetEndpoints()) > fewestForwarded {
+		if roll = callRoll(order, roster, false, true); roll.whole && len(roll.pieces) == otherPieces(order) {
+			return roll
+		}
+	}
+	direct := callRoll(order, roster, failed, false)
+	direct.wish = max(direct.wish, roll.wish)
+	return direct
+}
+
+func callRoll(order *wire.StartShare, roster *wire.Roster, failed, forwarded bool) (roll Roll) {
 	ctx, cancel := context.WithTimeout(context.Background(), rollPatience)
 	defer cancel()
 	probing, endProbes := context.WithTimeout(context.Background(), probePatience)
@@ -57,26 +67,26 @@ func CallRoll(order *wire.StartShare, roster *wire.Roster, failed bool) (roll Ro
 		}
 	}
 	probes.Go(func() { probe(nil, roster) })
-	roll.whole, roll.pieces = round(func(way []*wire.Endpoint, layout *wire.Layout) error {
+	roll.whole, roll.pieces = round{forwarded: forwarded, call: func(via forwarders, way []*wire.Endpoint, layout *wire.Layout) error {
 		began := time.Now()
-		err := call(ctx, way, func(link *Link) error { return link.Receive(layout) })
+		err := call(ctx, via, way, func(link *Link) error { return link.Receive(layout) })
 		probes.Go(func() { probe(way, layout.Roster) })
 		mu.Lock()
 		defer mu.Unlock()
 		deadline, _ := ctx.Deadline()
 		roll.wish, roll.unreached = max(roll.wish, layout.Wish), roll.unreached || cutOff(err, deadline.Sub(began))
 		return err
-	}).all(order, roster)
+	}}.all(order, roster)
 	probes.Wait()
 	return roll
 }
 
 // ShareTiming gives each of a script's other nodes a fresh timing, and passes on its answer. It reports whether all had it.
 func ShareTiming(order *wire.StartShare, roster *wire.Roster, own func() *wire.Timing, hear func(*wire.Timing)) bool {
-	whole, pieces := round(func(way []*wire.Endpoint, layout *wire.Layout) error {
+	whole, pieces := round{call: func(via forwarders, way []*wire.Endpoint, layout *wire.Layout) error {
 		ctx, cancel := context.WithTimeout(context.Background(), timingPatience)
 		defer cancel()
-		return call(ctx, way, func(link *Link) error {
+		return call(ctx, via, way, func(link *Link) error {
 			if err := link.Receive(layout); err != nil {
 				return err
 			}
@@ -86,7 +96,7 @@ func ShareTiming(order *wire.StartShare, roster *wire.Roster, own func() *wire.T
 			hear(answer.Timing)
 			return err
 		})
-	}).all(order, roster)
+	}}.all(order, roster)
 	return whole && len(pieces) == otherPieces(order)
 }
 
@@ -98,8 +108,12 @@ func otherPieces(order *wire.StartShare) int {
 	return max(0, len(order.Setting.GetMeeting().GetLeads())-1)
 }
 
-// A round calls the node at the end of a way, and reads its layout.
-type round func(way []*wire.Endpoint, layout *wire.Layout) error
+// A round is one call to each of a script's other nodes.
+type round struct {
+	forwarded bool
+	// call reads the layout of the node at the end of a way.
+	call func(via forwarders, way []*wire.Endpoint, layout *wire.Layout) error
+}
 
 // all calls every other node of a script, and returns as CallRoll does.
 func (r round) all(order *wire.StartShare, roster *wire.Roster) (whole bool, pieces []int32) {
@@ -121,7 +135,7 @@ func (r round) all(order *wire.StartShare, roster *wire.Roster) (whole bool, pie
 // piece calls the first node of another het group, and the rest through that.
 func (r round) piece(first *wire.Endpoint) error {
 	way, layout := []*wire.Endpoint{first}, &wire.Layout{}
-	if err := r(way, layout); err != nil {
+	if err := r.call(nil, way, layout); err != nil {
 		return err
 	}
 	if layout.Refusal != "" {
@@ -131,42 +145,43 @@ func (r round) piece(first *wire.Endpoint) error {
 }
 
 func (r round) rest(through []*wire.Endpoint, roster *wire.Roster) error {
+	endpoints := roster.GetEndpoints()
+	endpoints = endpoints[min(1, len(endpoints)):] // The first stands for the share that has the roster.
+	return callEach(through, endpoints, r.forwarded, func(via forwarders, i int) error {
+		return r.call(via, append(slices.Clip(through), endpoints[i]), &wire.Layout{})
+	})
+}
+
+// callEach makes a call for each endpoint, and returns the first error.
+func callEach(through, endpoints []*wire.Endpoint, forwarded bool, call func(via forwarders, i int) error) error {
 	var calls errgroup.Group
-	calls.SetLimit(rollWidth)
-	for i, endpoint := range roster.GetEndpoints() {
-		if i > 0 { // The first stands for the share that has the roster.
-			calls.Go(func() error { return r(append(slices.Clip(through), endpoint), &wire.Layout{}) })
-		}
+	var via forwarders
+	if forwarded {
+		via = chooseForwarders(through, endpoints)
+		defer via.close()
+	}
+	if via == nil {
+		calls.SetLimit(rollWidth)
+	}
+	for i := range endpoints {
+		calls.Go(func() error { return call(via, i) })
 	}
 	return calls.Wait()
 }
 
 // call talks to the watchdog at the end of a way. One that has begun to stop its tasks takes no call.
-func call(ctx context.Context, way []*wire.Endpoint, talk func(*Link) error) error {
+func call(ctx context.Context, via forwarders, way []*wire.Endpoint, talk func(*Link) error) error {
 	errand := &wire.Errand{Body: &wire.Errand_Allocator{Allocator: true}}
-	return callFor(ctx, way, errand, func(link *Link, _ *wire.Reception) error { return talk(link) })
+	return callFor(ctx, via, way, errand, func(link *Link, _ *wire.Reception) error { return talk(link) })
 }
 
-func callFor(ctx context.Context, way []*wire.Endpoint, errand *wire.Errand, talk func(*Link, *wire.Reception) error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	lock, err := Lock(way[0].Key)
-	if err != nil {
-		return err
-	}
-	conn, err := knock(ctx, net.Dialer{}, way[0].Address, lock)
+func callFor(ctx context.Context, via forwarders, way []*wire.Endpoint, errand *wire.Errand, talk func(*Link, *wire.Reception) error) error {
+	conn, link, err := via.open(ctx, way)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	link := NewLink(conn, conn)
-	for _, endpoint := range way[1:] {
-		if _, err := ask(ctx, conn, link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
-			return err
-		}
-	}
 	reception, err := ask(ctx, conn, link, errand)
 	if err != nil {
 		return err

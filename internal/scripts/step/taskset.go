@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type taskSet struct {
 	// way has the endpoints that lead to its supervisor: none on the caller's own agent, and
 	// two beyond the first agent of another het group.
 	way    []*wire.Endpoint
+	via    forwarders
 	name   string // that of its first node
 	group  *Group
 	launch *wire.Launch
@@ -60,19 +62,27 @@ func (s *taskSet) connect(ctx context.Context, late time.Duration) error {
 	if trouble := s.way[len(s.way)-1].Trouble; trouble != "" {
 		return errors.New(trouble)
 	}
-	conn, err := Dial(ctx, s.way[0], late)
+	conn, link, err := s.dial(ctx, late)
 	if err != nil {
 		return err
 	}
-	s.link, s.close = NewLink(conn, conn), conn.Close
-	for _, endpoint := range s.way[1:] {
-		if _, err := ask(ctx, conn, s.link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
-			conn.Close()
-			return err
-		}
-	}
+	s.link, s.close = link, conn.Close
 	s.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}})
 	return nil
+}
+
+func (s *taskSet) dial(ctx context.Context, late time.Duration) (net.Conn, *Link, error) {
+	if s.via[s.way[len(s.way)-1]] != nil {
+		if conn, link, err := s.via.open(ctx, s.way); err == nil {
+			return conn, link, nil
+		}
+	}
+	conn, err := Dial(ctx, s.way[0], late)
+	if err != nil {
+		return nil, nil, err
+	}
+	link, err := leadOn(ctx, conn, s.way[1:])
+	return conn, link, err
 }
 
 // follow passes on the news of the tasks, until the last.

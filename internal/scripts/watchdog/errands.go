@@ -32,6 +32,9 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 		patience, cancel := context.WithTimeout(ctx, step.Endurance)
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
+	case *wire.Errand_Forward:
+		step.Forward(ctx, conn, link)
+		return
 	case *wire.Errand_Probe:
 		link.Send(&wire.Reception{CutOff: routes.Check(body.Probe.Addresses)})
 		return
