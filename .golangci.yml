@@ -36,7 +36,7 @@ linters:
             tutti/internal/scheduling/lobby$, tutti/internal/scheduling/pilot$, tutti/internal/scheduling/plan$, tutti/internal/scheduling/planner$,
             tutti/internal/scheduling/calibration$, tutti/internal/scheduling/forecast$, tutti/internal/scheduling/leads$, tutti/internal/scheduling/uplink$,
             google.golang.org/protobuf/reflect/protoreflect$, tutti/internal/scheduling/crossing$, tutti/internal/scheduling/hosting$,
-            github.com/klauspost/compress/zstd$, tutti/internal/scheduling/stowage$, tutti/internal/scheduling/partners$]
+            github.com/klauspost/compress/zstd$, tutti/internal/scheduling/stowage$, tutti/internal/scheduling/transfers$, tutti/internal/scheduling/partners$]
         parent:
           files: ["**/internal/scheduling/parent/**", "!$test"]
           deny:

@@ -251,7 +251,8 @@ func TestTheDemoRunsAcrossThreeSites(t *testing.T) {
 	sh := newShell(t)
 	check(t, os.Chmod(filepath.Dir(sh.temp), 0o711))
 	check(t, os.Chmod(sh.temp, 0o777|os.ModeSticky)) // The guest's account needs it too.
-	sh.shows(sh.run(0, "demo", "--partners"), `64 nodes of coast/corvid at .*T[+-][0-4]\.`, `(?s)ocean: year 3.*ocean: year 3`, `hill ran .* node-seconds to guests`)
+	sh.shows(sh.run(0, "demo", "--partners"), `64 nodes of coast/corvid at .*T[+-][0-4]\.`, `(?s)ocean: year 3.*ocean: year 3`, `hill ran .* node-seconds to guests`,
+		`grid/ went to hill, and results-hill/ came back`)
 	if left := must(os.ReadDir(sh.temp))(t); len(left) > 0 {
 		t.Errorf("the demo left %v", left)
 	}

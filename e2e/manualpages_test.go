@@ -35,6 +35,12 @@ var readings = map[string]reading{
 		before: `printf '%s\n' '#!/bin/sh' 'trap "touch saved; exit" USR1' '[ -e saved ] && exec touch resumed' 'sleep 60 & wait' > model; chmod +x model`,
 		after:  "tutti submit -M basalt --limit 1m --signal B:USR1@56 --wait segment.sh; ls resumed",
 	},
+	"docs/staging.md": {
+		follows: approvingPage,
+		notRun:  map[string]string{"id=$(tutti submit --quiet --hold": "it needs Globus"},
+		swap:    map[string]string{"~/runs": "{home}/runs"},
+		before:  "chmod a+x . ..; chmod 1777 $TMPDIR; mkdir -m 777 ~/runs",
+	},
 	"docs/partners.md": {
 		follows: approvingPage,
 		swap:    map[string]string{"~/runs": "{home}/runs"},

@@ -39,5 +39,5 @@ A bridge's steps are now four sentences. This was the full table:
 | quote | The part goes behind the running jobs, the reservations, and the planned starts of all higher jobs. Its turn comes once it has room beside all that those without a plan may need. |
 | hold | It gets a reservation on named nodes, from the lead time before T. The workflow is `promised` 6 s later, when Slurm has saved that. |
 | move | When jobs end early, an earlier reservation replaces it. A node that fails is replaced too. |
-| gate | Each piece is submitted as its owner's own job, called a *pilot*. It starts a guard on each of its nodes, runs any [`prepare` command](../docs/jobs.md#staging-data-in), and waits. Once all are ready, and Slurm has saved them, T is brought forward to 2 s from then, unless the start is fixed. |
+| gate | Each piece is submitted as its owner's own job, called a *pilot*. It starts a guard on each of its nodes, runs any [`prepare` command](../docs/jobs.md#preparing-each-node), and waits. Once all are ready, and Slurm has saved them, T is brought forward to 2 s from then, unless the start is fixed. |
 | go and lease | The pilot runs the script as an agent would. When the lease or limit ends, or the workflow is cancelled, its guards give the script's tasks SIGTERM and then SIGKILL, even with the controller down. They are the job's step 0. |

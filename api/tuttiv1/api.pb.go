@@ -236,6 +236,8 @@ const (
 	Cause_CAUSE_HELD_AFTER_RESTORE Cause = 10
 	// Its user or its account has as many of the cluster's nodes as it may at once.
 	Cause_CAUSE_CAPPED Cause = 11
+	// Its stage_in is being copied.
+	Cause_CAUSE_STAGING Cause = 58
 )
 
 // Enum value maps for Cause.
@@ -253,6 +255,7 @@ var (
 		9:  "CAUSE_HELD_AFTER_TRIES",
 		10: "CAUSE_HELD_AFTER_RESTORE",
 		11: "CAUSE_CAPPED",
+		58: "CAUSE_STAGING",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":        0,
@@ -267,6 +270,7 @@ var (
 		"CAUSE_HELD_AFTER_TRIES":   9,
 		"CAUSE_HELD_AFTER_RESTORE": 10,
 		"CAUSE_CAPPED":             11,
+		"CAUSE_STAGING":            58,
 	}
 )
 
@@ -465,7 +469,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // By says what has a line of its own.
@@ -519,7 +523,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Partner_State int32
@@ -572,7 +576,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -636,7 +640,10 @@ type JobSpec struct {
 	// Reservation names one of its account's, in which it runs. The job goes to the parent.
 	Reservation string `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// SubmittedBy names the admin who submitted the job for another user. The scheduler sets it, whatever was sent.
-	SubmittedBy   string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	SubmittedBy string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	// StageDir is the folder of submission, as an absolute path. It is set if any script has stage_in or stage_out, and only then.
+	// The job goes to the parent. Only its owner and admins see it.
+	StageDir      string `protobuf:"bytes,5800,opt,name=stage_dir,json=stageDir,proto3" json:"stage_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +877,13 @@ func (x *JobSpec) GetReservation() string {
 func (x *JobSpec) GetSubmittedBy() string {
 	if x != nil {
 		return x.SubmittedBy
+	}
+	return ""
+}
+
+func (x *JobSpec) GetStageDir() string {
+	if x != nil {
+		return x.StageDir
 	}
 	return ""
 }
@@ -1448,6 +1462,10 @@ type Script struct {
 	Guest bool `protobuf:"varint,300,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Inputs are in the folder TUTTI_INPUTS on the script's node, for as long as it runs.
 	Inputs []*Script_File `protobuf:"bytes,480,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// StageIn has paths below the job's stage_dir. They are copied to the same paths below dir before the job joins the queue.
+	StageIn []string `protobuf:"bytes,5800,rep,name=stage_in,json=stageIn,proto3" json:"stage_in,omitempty"`
+	// StageOut has paths below dir. They are copied to the job's stage_dir after its run, and before it is shown as finished.
+	StageOut []string `protobuf:"bytes,5801,rep,name=stage_out,json=stageOut,proto3" json:"stage_out,omitempty"`
 	// Prepare is a script that must succeed before any piece starts. It runs as the text would.
 	Prepare string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// Ready is a script that runs beside the text, again and again, until it exits with 0. The piece is
@@ -1609,6 +1627,20 @@ func (x *Script) GetGuest() bool {
 func (x *Script) GetInputs() []*Script_File {
 	if x != nil {
 		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Script) GetStageIn() []string {
+	if x != nil {
+		return x.StageIn
+	}
+	return nil
+}
+
+func (x *Script) GetStageOut() []string {
+	if x != nil {
+		return x.StageOut
 	}
 	return nil
 }
@@ -1914,7 +1946,9 @@ type Summary struct {
 	Deadline    float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Reservation string  `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// SubmittedBy is the spec's too, while the job is unfinished.
-	SubmittedBy   string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	SubmittedBy string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	// Staging is set while its stage_in or its stage_out is being copied, and once the second has been.
+	Staging       *Staging `protobuf:"bytes,5800,opt,name=staging,proto3" json:"staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2201,6 +2235,102 @@ func (x *Summary) GetSubmittedBy() string {
 	return ""
 }
 
+func (x *Summary) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+// Staging adds up the copies of a job's files in one direction.
+type Staging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Active is set until they are over.
+	Active bool `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
+	// Results is set for stage_out.
+	Results bool `protobuf:"varint,2,opt,name=results,proto3" json:"results,omitempty"`
+	// Done of bytes have arrived, or were there already. Rate is in bytes a second.
+	Bytes int64   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Done  int64   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	Rate  float64 `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Trouble says why some results are not home.
+	Trouble       string `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Staging) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *Staging) GetResults() bool {
+	if x != nil {
+		return x.Results
+	}
+	return false
+}
+
+func (x *Staging) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Staging) GetDone() int64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Staging) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Staging) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 // ClusterUse is what one piece has used on one cluster.
 type ClusterUse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2213,7 +2343,7 @@ type ClusterUse struct {
 
 func (x *ClusterUse) Reset() {
 	*x = ClusterUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2355,7 @@ func (x *ClusterUse) String() string {
 func (*ClusterUse) ProtoMessage() {}
 
 func (x *ClusterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2368,7 @@ func (x *ClusterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUse.ProtoReflect.Descriptor instead.
 func (*ClusterUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterUse) GetPiece() int32 {
@@ -2274,7 +2404,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2416,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2429,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Correction) GetAt() float64 {
@@ -2335,7 +2465,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2477,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2490,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -2390,7 +2520,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2532,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2545,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -2458,7 +2588,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2600,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2613,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -2594,7 +2724,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2736,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2749,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -2752,7 +2882,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2894,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2907,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetAt() float64 {
@@ -2871,7 +3001,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3013,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3026,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -2947,7 +3077,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3089,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3102,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -3007,7 +3137,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3149,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3162,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -3058,7 +3188,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3200,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3213,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -3102,7 +3232,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3244,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3257,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RouteRequest) GetSpec() *JobSpec {
@@ -3149,7 +3279,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3291,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3304,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RouteResponse) GetScheduler() int32 {
@@ -3202,7 +3332,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3344,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3357,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetryRequest) GetId() uint64 {
@@ -3253,7 +3383,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3395,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3408,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetryResponse) GetJob() *Summary {
@@ -3297,7 +3427,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3439,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3452,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -3350,7 +3480,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3492,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3505,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -3431,7 +3561,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3573,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3586,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -3482,7 +3612,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3624,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3637,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -3540,7 +3670,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3682,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3695,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -3628,7 +3758,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3770,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3783,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -3682,7 +3812,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3824,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3837,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -3728,7 +3858,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3870,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3883,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -3796,7 +3926,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3938,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3951,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Details) GetId() uint64 {
@@ -3925,7 +4055,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4067,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4080,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Paths) GetDir() string {
@@ -4010,7 +4140,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4152,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4165,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -4068,7 +4198,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4210,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4223,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -4135,14 +4265,16 @@ type UpdateRequest struct {
 	// Propose goes alone, and changes nothing. For 15 s, Details shows these dependencies to others who look for a circle.
 	Propose *Dependencies `protobuf:"bytes,551,opt,name=propose,proto3" json:"propose,omitempty"`
 	// Proposal goes with after. The change is refused unless that one still stands. By itself, it withdraws it, and with propose it renews it.
-	Proposal      uint64 `protobuf:"fixed64,552,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal uint64 `protobuf:"fixed64,552,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// Fetch goes alone. It has a finished job's stage_out copied again, and answers as that begins.
+	Fetch         bool `protobuf:"varint,5800,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4286,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4299,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -4268,6 +4400,13 @@ func (x *UpdateRequest) GetProposal() uint64 {
 	return 0
 }
 
+func (x *UpdateRequest) GetFetch() bool {
+	if x != nil {
+		return x.Fetch
+	}
+	return false
+}
+
 type UpdateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -4279,7 +4418,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4430,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4443,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -4350,7 +4489,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4501,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4514,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -4487,7 +4626,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4638,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4651,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -4545,7 +4684,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4696,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4709,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -4610,7 +4749,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4761,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4774,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -4669,7 +4808,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4820,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4833,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -4773,7 +4912,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4924,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4937,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -4837,7 +4976,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4988,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5001,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EventsRequest) GetAfter() string {
@@ -4901,7 +5040,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +5052,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5065,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EventsResponse) GetEvents() []*JobEvent {
@@ -4983,7 +5122,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5134,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5008,7 +5147,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *JobEvent) GetNumber() uint64 {
@@ -5103,7 +5242,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5254,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5267,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -5170,7 +5309,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5321,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5334,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -5250,7 +5389,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5401,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5414,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -5299,7 +5438,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5311,7 +5450,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5324,7 +5463,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -5370,7 +5509,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5521,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5534,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type NodesResponse struct {
@@ -5423,7 +5562,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5435,7 +5574,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5448,7 +5587,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5530,7 +5669,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5681,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5694,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -5641,7 +5780,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5792,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5805,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -5719,7 +5858,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5731,7 +5870,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5744,7 +5883,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -5763,7 +5902,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5775,7 +5914,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5788,7 +5927,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Window) GetName() string {
@@ -5839,7 +5978,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5851,7 +5990,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5864,7 +6003,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -5898,7 +6037,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5910,7 +6049,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5923,7 +6062,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -5959,7 +6098,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6110,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6123,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Reservation) GetName() string {
@@ -6080,7 +6219,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6092,7 +6231,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6105,7 +6244,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -6168,7 +6307,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6180,7 +6319,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6193,7 +6332,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -6221,7 +6360,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6233,7 +6372,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6246,7 +6385,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -6340,7 +6479,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6352,7 +6491,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6365,7 +6504,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -6388,7 +6527,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6400,7 +6539,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6413,7 +6552,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -6444,14 +6583,16 @@ type Offer struct {
 	// UrgentNodeHours bounds the urgent guests, as node_hours does all.
 	UrgentNodeHours float64 `protobuf:"fixed64,481,opt,name=urgent_node_hours,json=urgentNodeHours,proto3" json:"urgent_node_hours,omitempty"`
 	// Parts bounds the unfinished guests and their alternatives. Zero means 10,000.
-	Parts         int32 `protobuf:"varint,482,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts int32 `protobuf:"varint,482,opt,name=parts,proto3" json:"parts,omitempty"`
+	// StageLimit is the most bytes that one piece may stage in. Zero means 1 TiB.
+	StageLimit    int64 `protobuf:"varint,5800,opt,name=stage_limit,json=stageLimit,proto3" json:"stage_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6463,7 +6604,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6476,7 +6617,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6528,6 +6669,13 @@ func (x *Offer) GetParts() int32 {
 	return 0
 }
 
+func (x *Offer) GetStageLimit() int64 {
+	if x != nil {
+		return x.StageLimit
+	}
+	return 0
+}
+
 // Terms is what a partner is told of an Offer.
 type Terms struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -6545,7 +6693,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +6705,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6570,7 +6718,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -6637,7 +6785,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6649,7 +6797,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6662,7 +6810,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Partner) GetName() string {
@@ -6738,7 +6886,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6750,7 +6898,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +6911,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -6802,7 +6950,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6814,7 +6962,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6827,7 +6975,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -6947,7 +7095,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6959,7 +7107,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6972,7 +7120,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -7033,7 +7181,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7045,7 +7193,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7058,7 +7206,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -7077,7 +7225,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7089,7 +7237,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7102,7 +7250,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -7129,7 +7277,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7289,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7302,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Standing) GetAccount() string {
@@ -7213,7 +7361,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7225,7 +7373,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7238,7 +7386,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -7283,7 +7431,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7443,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7456,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -7351,7 +7499,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7363,7 +7511,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7414,7 +7562,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7426,7 +7574,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7439,7 +7587,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -7490,7 +7638,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7502,7 +7650,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7515,7 +7663,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -7557,7 +7705,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7569,7 +7717,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7582,7 +7730,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -7611,7 +7759,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7771,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7784,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -7673,7 +7821,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7685,7 +7833,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7698,7 +7846,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -7735,7 +7883,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7747,7 +7895,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7760,7 +7908,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -7788,7 +7936,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xe4\x06\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x82\a\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7822,7 +7970,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
 	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
-	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedByB\n" +
+	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\x12\x1c\n" +
+	"\tstage_dir\x18\xa8- \x01(\tR\bstageDirB\n" +
 	"\n" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
@@ -7882,7 +8031,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\x12\x1d\n" +
 	"\texclusive\x18\xba\x04 \x01(\bR\texclusive\x12\x17\n" +
 	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\x12\x19\n" +
-	"\aexclude\x18\x80\x05 \x01(\tR\aexclude\"\xf9\x04\n" +
+	"\aexclude\x18\x80\x05 \x01(\tR\aexclude\"\xb3\x05\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -7902,7 +8051,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
 	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x15\n" +
 	"\x05guest\x18\xac\x02 \x01(\bR\x05guest\x12.\n" +
-	"\x06inputs\x18\xe0\x03 \x03(\v2\x15.tutti.v1.Script.FileR\x06inputs\x12\x19\n" +
+	"\x06inputs\x18\xe0\x03 \x03(\v2\x15.tutti.v1.Script.FileR\x06inputs\x12\x1a\n" +
+	"\bstage_in\x18\xa8- \x03(\tR\astageIn\x12\x1c\n" +
+	"\tstage_out\x18\xa9- \x03(\tR\bstageOut\x12\x19\n" +
 	"\aprepare\x18\xf0\x01 \x01(\tR\aprepare\x12\x15\n" +
 	"\x05ready\x18\xc8\x01 \x01(\tR\x05ready\x1aN\n" +
 	"\x04File\x12\x12\n" +
@@ -7930,7 +8081,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xc7\b\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\b\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7969,7 +8120,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
 	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
-	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\"_\n" +
+	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\x12,\n" +
+	"\astaging\x18\xa8- \x01(\v2\x11.tutti.v1.StagingR\astaging\"\x93\x01\n" +
+	"\aStaging\x12\x16\n" +
+	"\x06active\x18\x01 \x01(\bR\x06active\x12\x18\n" +
+	"\aresults\x18\x02 \x01(\bR\aresults\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\x03R\x04done\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x18\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
@@ -8121,7 +8280,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xda\x03\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xf1\x03\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
@@ -8137,7 +8296,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fadd_to_limit\x18\xa6\x04 \x01(\x01R\n" +
 	"addToLimit\x121\n" +
 	"\apropose\x18\xa7\x04 \x01(\v2\x16.tutti.v1.DependenciesR\apropose\x12\x1b\n" +
-	"\bproposal\x18\xa8\x04 \x01(\x06R\bproposalB\a\n" +
+	"\bproposal\x18\xa8\x04 \x01(\x06R\bproposal\x12\x15\n" +
+	"\x05fetch\x18\xa8- \x01(\bR\x05fetchB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"Q\n" +
@@ -8332,7 +8492,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpartners\x18\x01 \x03(\v2\x11.tutti.v1.PartnerR\bpartners\"I\n" +
 	"\vPartnerCard\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xb7\x02\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd9\x02\n" +
 	"\x05Offer\x12\x1a\n" +
 	"\bclusters\x18\x01 \x03(\tR\bclusters\x12*\n" +
 	"\x05users\x18\x02 \x03(\v2\x14.tutti.v1.Offer.UserR\x05users\x12\x18\n" +
@@ -8341,7 +8501,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"node_hours\x18\x04 \x01(\x01R\tnodeHours\x12\x1b\n" +
 	"\bpriority\x18\xe0\x03 \x01(\x05R\bpriority\x12+\n" +
 	"\x11urgent_node_hours\x18\xe1\x03 \x01(\x01R\x0furgentNodeHours\x12\x15\n" +
-	"\x05parts\x18\xe2\x03 \x01(\x05R\x05parts\x1aL\n" +
+	"\x05parts\x18\xe2\x03 \x01(\x05R\x05parts\x12 \n" +
+	"\vstage_limit\x18\xa8- \x01(\x03R\n" +
+	"stageLimit\x1aL\n" +
 	"\x04User\x12\x16\n" +
 	"\x06theirs\x18\x01 \x01(\tR\x06theirs\x12\x12\n" +
 	"\x04ours\x18\x02 \x01(\tR\x04ours\x12\x18\n" +
@@ -8446,7 +8608,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\b\x12\x1a\n" +
-	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\x8e\x02\n" +
+	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xa1\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
@@ -8461,7 +8623,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
 	"\x12\x10\n" +
-	"\fCAUSE_CAPPED\x10\v2\xbf\v\n" +
+	"\fCAUSE_CAPPED\x10\v\x12\x11\n" +
+	"\rCAUSE_STAGING\x10:2\xbf\v\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x128\n" +
@@ -8501,7 +8664,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -8524,81 +8687,82 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*ResourceLimit)(nil),              // 18: tutti.v1.ResourceLimit
 	(*Silence)(nil),                    // 19: tutti.v1.Silence
 	(*Summary)(nil),                    // 20: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 21: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 22: tutti.v1.Correction
-	(*Forecast)(nil),                   // 23: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 24: tutti.v1.PieceUse
-	(*Job)(nil),                        // 25: tutti.v1.Job
-	(*PieceRun)(nil),                   // 26: tutti.v1.PieceRun
-	(*Event)(nil),                      // 27: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 28: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 29: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 30: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 31: tutti.v1.SubmitBatchResponse
-	(*RouteRequest)(nil),               // 32: tutti.v1.RouteRequest
-	(*RouteResponse)(nil),              // 33: tutti.v1.RouteResponse
-	(*RetryRequest)(nil),               // 34: tutti.v1.RetryRequest
-	(*RetryResponse)(nil),              // 35: tutti.v1.RetryResponse
-	(*PlanRequest)(nil),                // 36: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 37: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 38: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 39: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 40: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 41: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 42: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 43: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 44: tutti.v1.Details
-	(*Paths)(nil),                      // 45: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 46: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 47: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 48: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 49: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 50: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 51: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 52: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 53: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 54: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 55: tutti.v1.HistoryResponse
-	(*EventsRequest)(nil),              // 56: tutti.v1.EventsRequest
-	(*EventsResponse)(nil),             // 57: tutti.v1.EventsResponse
-	(*JobEvent)(nil),                   // 58: tutti.v1.JobEvent
-	(*Expired)(nil),                    // 59: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 60: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 61: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 62: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 63: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 64: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 65: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 66: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 67: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 68: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 69: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 70: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 71: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 72: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 73: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 74: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 75: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 76: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 77: tutti.v1.Offer
-	(*Terms)(nil),                      // 78: tutti.v1.Terms
-	(*Partner)(nil),                    // 79: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 80: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 81: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 82: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 83: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 84: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 85: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 86: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 87: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 88: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 89: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 90: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 91: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 92: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 93: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 94: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 95: tutti.v1.Terms.Cluster
+	(*Staging)(nil),                    // 21: tutti.v1.Staging
+	(*ClusterUse)(nil),                 // 22: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 23: tutti.v1.Correction
+	(*Forecast)(nil),                   // 24: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 25: tutti.v1.PieceUse
+	(*Job)(nil),                        // 26: tutti.v1.Job
+	(*PieceRun)(nil),                   // 27: tutti.v1.PieceRun
+	(*Event)(nil),                      // 28: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 29: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 30: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 31: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 32: tutti.v1.SubmitBatchResponse
+	(*RouteRequest)(nil),               // 33: tutti.v1.RouteRequest
+	(*RouteResponse)(nil),              // 34: tutti.v1.RouteResponse
+	(*RetryRequest)(nil),               // 35: tutti.v1.RetryRequest
+	(*RetryResponse)(nil),              // 36: tutti.v1.RetryResponse
+	(*PlanRequest)(nil),                // 37: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 38: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 39: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 40: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 41: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 42: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 43: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 44: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 45: tutti.v1.Details
+	(*Paths)(nil),                      // 46: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 47: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 48: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 49: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 50: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 51: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 52: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 53: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 54: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 55: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 56: tutti.v1.HistoryResponse
+	(*EventsRequest)(nil),              // 57: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 58: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 59: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 60: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 61: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 62: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 63: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 64: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 65: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 66: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 67: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 68: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 69: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 70: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 71: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 72: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 73: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 74: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 75: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 76: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 77: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 78: tutti.v1.Offer
+	(*Terms)(nil),                      // 79: tutti.v1.Terms
+	(*Partner)(nil),                    // 80: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 81: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 82: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 83: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 84: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 85: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 86: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 87: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 88: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 89: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 90: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 91: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 92: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 93: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 94: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 95: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 96: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -8612,138 +8776,139 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	88,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	89,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
 	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	23,  // 15: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	24,  // 15: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	3,   // 16: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	22,  // 17: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	23,  // 17: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
 	19,  // 18: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
 	14,  // 19: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	24,  // 20: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	21,  // 21: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	20,  // 22: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	9,   // 23: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	26,  // 24: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	27,  // 25: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	14,  // 26: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	2,   // 27: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	9,   // 28: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 29: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	9,   // 30: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	89,  // 31: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	9,   // 32: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 33: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
-	9,   // 34: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	3,   // 35: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	23,  // 36: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	25,  // 37: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	20,  // 38: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	59,  // 39: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	44,  // 40: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	59,  // 41: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	14,  // 42: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	45,  // 43: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	11,  // 44: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	12,  // 45: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	12,  // 46: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	20,  // 47: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	2,   // 48: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13,  // 49: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	13,  // 50: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	20,  // 51: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	6,   // 52: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	20,  // 53: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	90,  // 54: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	16,  // 55: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	20,  // 56: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	20,  // 57: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	58,  // 58: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
-	2,   // 59: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 60: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	62,  // 61: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	65,  // 62: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	68,  // 63: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	65,  // 64: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	91,  // 65: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 66: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	68,  // 67: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 68: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	92,  // 69: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	93,  // 70: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	71,  // 71: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	71,  // 72: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	76,  // 73: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	77,  // 74: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	79,  // 75: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	94,  // 76: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	95,  // 77: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 78: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	76,  // 79: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	78,  // 80: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	77,  // 81: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	82,  // 82: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 83: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	85,  // 84: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 85: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 86: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	59,  // 87: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	59,  // 88: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 89: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	28,  // 90: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	30,  // 91: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	32,  // 92: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
-	34,  // 93: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
-	36,  // 94: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	38,  // 95: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	40,  // 96: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	42,  // 97: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	46,  // 98: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	80,  // 99: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	83,  // 100: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	48,  // 101: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	50,  // 102: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	52,  // 103: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	86,  // 104: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	54,  // 105: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	56,  // 106: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
-	56,  // 107: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
-	60,  // 108: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	63,  // 109: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	66,  // 110: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	69,  // 111: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	74,  // 112: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	72,  // 113: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	29,  // 114: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	31,  // 115: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	33,  // 116: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
-	35,  // 117: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
-	37,  // 118: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	39,  // 119: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	41,  // 120: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	43,  // 121: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	47,  // 122: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	81,  // 123: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	84,  // 124: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	49,  // 125: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	51,  // 126: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	53,  // 127: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	87,  // 128: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	55,  // 129: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	57,  // 130: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
-	57,  // 131: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
-	61,  // 132: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	64,  // 133: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	67,  // 134: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	70,  // 135: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	75,  // 136: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	73,  // 137: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	114, // [114:138] is the sub-list for method output_type
-	90,  // [90:114] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	25,  // 20: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	22,  // 21: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	21,  // 22: tutti.v1.Summary.staging:type_name -> tutti.v1.Staging
+	20,  // 23: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	9,   // 24: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	27,  // 25: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	28,  // 26: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	14,  // 27: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	2,   // 28: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	9,   // 29: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 30: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	9,   // 31: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	90,  // 32: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 33: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 34: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
+	9,   // 35: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 36: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	24,  // 37: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	26,  // 38: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 39: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	60,  // 40: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	45,  // 41: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	60,  // 42: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 43: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	46,  // 44: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 45: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 46: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 47: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 48: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 49: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 50: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 51: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 52: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 53: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 54: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	91,  // 55: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 56: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 57: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 58: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	59,  // 59: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 60: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 61: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	63,  // 62: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	66,  // 63: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	69,  // 64: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	66,  // 65: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	92,  // 66: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 67: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	69,  // 68: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 69: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	93,  // 70: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	94,  // 71: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	72,  // 72: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	72,  // 73: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	77,  // 74: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	78,  // 75: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	80,  // 76: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	95,  // 77: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	96,  // 78: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 79: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	77,  // 80: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	79,  // 81: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	78,  // 82: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	83,  // 83: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 84: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	86,  // 85: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 86: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 87: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	60,  // 88: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	60,  // 89: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 90: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	29,  // 91: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	31,  // 92: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	33,  // 93: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
+	35,  // 94: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
+	37,  // 95: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	39,  // 96: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	41,  // 97: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	43,  // 98: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	47,  // 99: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	81,  // 100: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	84,  // 101: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	49,  // 102: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	51,  // 103: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	53,  // 104: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	87,  // 105: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	55,  // 106: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	57,  // 107: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	57,  // 108: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	61,  // 109: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	64,  // 110: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	67,  // 111: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	70,  // 112: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	75,  // 113: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	73,  // 114: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	30,  // 115: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	32,  // 116: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	34,  // 117: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
+	36,  // 118: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
+	38,  // 119: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	40,  // 120: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	42,  // 121: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	44,  // 122: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	48,  // 123: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	82,  // 124: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	85,  // 125: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	50,  // 126: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	52,  // 127: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	54,  // 128: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	88,  // 129: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	56,  // 130: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	58,  // 131: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	58,  // 132: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	62,  // 133: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	65,  // 134: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	68,  // 135: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	71,  // 136: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	76,  // 137: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	74,  // 138: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	115, // [115:139] is the sub-list for method output_type
+	91,  // [91:115] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -8753,16 +8918,16 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[63].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[64].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[65].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[66].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -8774,7 +8939,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -130,6 +130,7 @@ type summaryJSON struct {
 	Comment    string           `json:"comment,omitempty"`
 	ArrayID    uint64           `json:"array_id,omitempty"`
 	ArrayIndex *uint32          `json:"array_index,omitempty"`
+	Staging    *tuttiv1.Staging `json:"staging,omitempty"`
 }
 
 func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
@@ -141,7 +142,7 @@ func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where, job.Choices,
 		job.Limit, job.Submitted, cmp.Or(job.Start, jobspec.Expected(job)), startKind(job),
 		job.Forecast.GetLikely(), job.Forecast.GetLatest(), job.Reason, job.Silence,
-		job.Priority, job.Comment, job.ArrayId, index,
+		job.Priority, job.Comment, job.ArrayId, index, job.Staging,
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -105,11 +106,15 @@ unfinished guests, and a limit counts as an hour at least.`,
 	flags.Int32Var(&offer.Priority, "priority", 0, "the most `priority` that a guest keeps of what it has at home")
 	flags.Int32Var(&offer.Parts, "parts", 0, "how many guests and alternatives it may have at once (default 10,000)")
 	flags.Float64Var(&offer.UrgentNodeHours, "urgent-node-hours", 0, "how much of that `quota` may be urgent, and stop preemptible jobs")
+	stageLimit := flags.String("stage-limit", "1T", "the largest `size` that one piece may stage in")
 	flags.Bool("nothing", false, "take the offer back")
 	cmd.MarkFlagsRequiredTogether("cluster", "user", "node-hours")
 	cmd.MarkFlagsOneRequired("cluster", "nothing")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "nothing")
-	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
+	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) (err error) {
+		if offer.StageLimit, err = units.ParseSize(*stageLimit); err != nil || offer.StageLimit == 0 {
+			return badInput(fmt.Errorf("--stage-limit: %w", cmp.Or(err, errors.New("give a size above 0, such as 1B"))))
+		}
 		for _, text := range *users {
 			theirs, here, found := strings.Cut(text, "=")
 			if !found {

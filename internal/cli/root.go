@@ -31,6 +31,7 @@ var verbs = []verb{
 	{"settle", newSettleCommand},
 	{"requeue", newRequeueCommand},
 	{"retry", newRetryCommand},
+	{"fetch", newFetchCommand},
 	{"limit", newLimitCommand},
 	{"after", newAfterCommand},
 	{"priority", newPriorityCommand},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(summary.Priority != 0, "Priority", fmt.Sprint(summary.Priority))
 	s.Add("State", jobspec.Word(summary.State))
 	s.addIf(summary.Reason != "", "Reason", summary.Reason)
+	s.addIf(summary.Staging.GetActive() && jobspec.Finished(summary.State), "Fetching", cmp.Or(jobspec.DescribeProgress(summary.Staging), "its results"))
 	s.addIf(summary.Silence != nil, "Last word", showTime(summary.Silence.GetSince())+" from "+summary.Silence.GetNodes())
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	s.addIf(restarts > 0, "Restarts", fmt.Sprint(restarts))
@@ -111,6 +113,8 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 		}
 		s.addIf(jobspec.Outlives(piece.OnNodeLoss), "  On node loss", jobspec.NodeLossWord(piece.OnNodeLoss))
 		s.addIf(piece.Script.GetDir() != "", "  Folder", piece.Script.GetDir())
+		s.addIf(len(piece.Script.GetStageIn()) > 0, "  Stage in", strings.Join(piece.Script.GetStageIn(), " "))
+		s.addIf(len(piece.Script.GetStageOut()) > 0, "  Stage out", strings.Join(piece.Script.GetStageOut(), " "))
 		if warning := piece.Script.GetWarning(); warning != nil {
 			s.Add("  Warning", jobspec.DescribeSignal(warning.Signal)+", "+showDuration(warning.Before)+" before the limit")
 		}

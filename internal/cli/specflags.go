@@ -289,6 +289,9 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(options, func(option *tuttiv1.Piece) bool { return jobspec.Stages(option.Script) }) {
+		spec.StageDir = here
+	}
 	own := f.environment(v, spec.User)
 	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)

@@ -82,7 +82,10 @@ func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet
 	if err != nil || !wait {
 		return err
 	}
+	bar := newProgressBar(v.stderr)
+	bar.follow(ctx, v.Client, job.Id, try.Spec)
 	finished, err := v.Wait(ctx, job.Id)
+	bar.close()
 	switch {
 	case err != nil:
 	case v.json:

@@ -96,9 +96,15 @@ func (v *userVerb) waitForAll(ctx context.Context, ids []uint64, m milestone, an
 	watcher := v.Watch(waiting, distinct...)
 	defer watcher.Close()
 	done, results := make(chan result), map[uint64]result{}
+	bar := newProgressBar(v.stderr)
+	defer bar.close()
 	for _, id := range distinct {
 		go func() {
-			job, err := watcher.Until(id, v.hasPassed(waiting, m, notices))
+			hasPassed := v.hasPassed(waiting, m, notices)
+			job, err := watcher.Until(id, func(job *tuttiv1.Job) bool {
+				bar.follow(waiting, v.Client, id, job.Spec)
+				return hasPassed(job)
+			})
 			if errors.Is(err, context.DeadlineExceeded) {
 				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
 			}

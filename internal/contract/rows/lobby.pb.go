@@ -113,7 +113,9 @@ type Ticket struct {
 	// Detached is set for a task whose own dependencies have replaced its array's.
 	Detached bool `protobuf:"varint,242,opt,name=detached,proto3" json:"detached,omitempty"`
 	// Retries counts the attempts that were requeued for the job's retry_on.
-	Retries       int32 `protobuf:"varint,8300,opt,name=retries,proto3" json:"retries,omitempty"`
+	Retries int32 `protobuf:"varint,8300,opt,name=retries,proto3" json:"retries,omitempty"`
+	// Inputs is set until the job's stage_in has been copied. It is the id of the first of those transfers.
+	Inputs        uint64 `protobuf:"fixed64,5800,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *Ticket) GetDetached() bool {
 func (x *Ticket) GetRetries() int32 {
 	if x != nil {
 		return x.Retries
+	}
+	return 0
+}
+
+func (x *Ticket) GetInputs() uint64 {
+	if x != nil {
+		return x.Inputs
 	}
 	return 0
 }
@@ -1030,7 +1039,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xbb\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xd4\x04\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1048,7 +1057,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
 	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\x12\x1b\n" +
 	"\bdetached\x18\xf2\x01 \x01(\bR\bdetached\x12\x19\n" +
-	"\aretries\x18\xec@ \x01(\x05R\aretries\"o\n" +
+	"\aretries\x18\xec@ \x01(\x05R\aretries\x12\x17\n" +
+	"\x06inputs\x18\xa8- \x01(\x06R\x06inputs\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +

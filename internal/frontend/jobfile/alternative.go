@@ -27,6 +27,12 @@ func PassOnSettings(piece *tuttiv1.Piece) {
 		if own.Inputs != nil {
 			script.Inputs = own.Inputs
 		}
+		if own.StageIn != nil {
+			script.StageIn = own.StageIn
+		}
+		if own.StageOut != nil {
+			script.StageOut = own.StageOut
+		}
 		other.Script = script
 	}
 }

@@ -33,9 +33,9 @@ func loadInput(path string, room int64) (*tuttiv1.Script_File, error) {
 	case err != nil:
 		return nil, err
 	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is not a file", path)
+		return nil, fmt.Errorf("%s is not a file: name a folder in stage_in", path)
 	case info.Size() > room:
-		return nil, fmt.Errorf("%s takes the piece's inputs over their limit of %d bytes: fetch large data with prepare", path, jobspec.MaxInputBytes)
+		return nil, fmt.Errorf("%s takes the piece's inputs over their limit of %d bytes: name large files in stage_in", path, jobspec.MaxInputBytes)
 	}
 	data, err := os.ReadFile(path)
 	return &tuttiv1.Script_File{Name: filepath.Base(path), Data: data, Executable: info.Mode()&0o100 != 0}, err

@@ -24,7 +24,7 @@ var jobKeys = []string{
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "exclusive", "partition", "qos", "script", "command", "dir", "output", "env",
-	"signal", "inputs", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
+	"signal", "inputs", "stage_in", "stage_out", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
 	"service", "service_exit", "needs", "ready", "ready_limit", "world",
 }
 
@@ -160,7 +160,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		refuseKeys(t, []string{"dir", "output", "env", "signal", "inputs", "prepare", "ready"}, "needs a script or a command")
+		refuseKeys(t, []string{"dir", "output", "env", "signal", "inputs", "stage_in", "stage_out", "prepare", "ready"}, "needs a script or a command")
 		return nil
 	}
 	if script.Ready = t.Text("ready"); t.Has("ready") && script.Ready == "" {
@@ -171,7 +171,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 	} else if t.Has("dir") {
 		script.Dir = resolve("dir")
 	}
-	script.Inputs = readInputs(t, base)
+	script.Inputs, script.StageIn, script.StageOut = readInputs(t, base), t.Words("stage_in"), t.Words("stage_out")
 	env := t.Table("env")
 	for _, name := range env.Keys() {
 		script.Env = append(script.Env, name+"="+env.Text(name))

@@ -23,6 +23,7 @@ var causeMarks = map[tuttiv1.Cause]string{
 	tuttiv1.Cause_CAUSE_HELD_BY_ADMIN:      "held",
 	tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:   "held",
 	tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE: "held",
+	tuttiv1.Cause_CAUSE_STAGING:            "staging",
 	tuttiv1.Cause_CAUSE_CAPPED:             "capped",
 }
 

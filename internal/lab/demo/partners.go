@@ -116,11 +116,17 @@ func (s *story) playAcross(ctx context.Context, home *client.Client, hosts []*fa
 	if err != nil {
 		return err
 	}
+	spec.StageDir = filepath.Dir(s.file)
+	grid, err := makeGrid(spec.StageDir)
+	if err != nil {
+		return err
+	}
 	ocean := spec.Pieces[1]
 	spec.Pieces, ocean.Script.Env = spec.Pieces[:1], []string{"TUTTI=" + program}
 	for _, host := range hosts {
 		ocean.Cluster = host.name + "/" + host.cluster
 		spec.Pieces = append(spec.Pieces, proto.CloneOf(ocean))
+		stage(spec.Pieces[len(spec.Pieces)-1].Script, host)
 	}
 	summary, err := home.Submit(ctx, spec)
 	if err != nil {
@@ -132,7 +138,7 @@ func (s *story) playAcross(ctx context.Context, home *client.Client, hosts []*fa
 	}
 	fmt.Fprintln(s.out)
 	for _, host := range hosts {
-		err = errors.Join(err, s.showCharge(ctx, host))
+		err = errors.Join(err, s.showResults(host, grid), s.showCharge(ctx, host))
 	}
 	return err
 }

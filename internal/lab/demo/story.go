@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type story struct {
 	file string
 	// start is the last T that was told, and told the last event's time.
 	start, told float64
+	// toldThen has the events of that very time.
+	toldThen []string
 }
 
 func (s *story) play(ctx context.Context, g *bench.Guest) error {
@@ -133,10 +136,13 @@ func (s *story) follow(ctx context.Context, c *client.Client, id uint64, promise
 }
 
 func (s *story) tell(event *tuttiv1.Event) {
-	if event.At <= s.told {
+	if event.At < s.told || event.At == s.told && slices.Contains(s.toldThen, event.Text) {
 		return
 	}
-	s.told = event.At
+	if event.At > s.told {
+		s.told, s.toldThen = event.At, nil
+	}
+	s.toldThen = append(s.toldThen, event.Text)
 	fmt.Fprintf(s.out, "  %s  %s", clock(event.At), term.Escape(event.Text))
 	if event.Start != 0 {
 		s.start = event.Start

@@ -82,6 +82,8 @@ type run struct {
 func Run(seed uint64, log io.Writer) Result {
 	if seed&BridgedSeeds != 0 {
 		return runBridged(seed, log)
+	} else if seed&stagingSeeds != 0 {
+		return runStaging(seed, log)
 	}
 	return newRun(seed).result(log)
 }

@@ -25,6 +25,9 @@ func (l *life) newAgent(env core.Env) core.StateMachine {
 	} else {
 		l.agent = agent.New(env, l.facility.Site.Group(l.facility.Local(l.addr.Group)), l.addr.Agent, nil)
 	}
+	if l.sim.options.Files != nil {
+		l.agent.SetCopier(copier{l})
+	}
 	return loggedStateMachine{l.agent, l}
 }
 

@@ -74,6 +74,8 @@ type Options struct {
 	OtherUsers []string
 	// Scripts, if set, gives scripts to the submission of each job line. Each agent then has a machine that runs them. It needs Full.
 	Scripts func(*trace.Line, *tuttiv1.JobSpec)
+	// Files, if set, lets agents copy what jobs stage. It needs Full.
+	Files Files
 	// Witness, if set, is shown each witness.
 	Witness func(*wire.Witness)
 	// Progress is told the share of the trace that Play has played.
@@ -116,6 +118,7 @@ type Sim struct {
 	// stopped is set once the trace has ended, after which no fault begins.
 	stopped bool
 	outages outages
+	copies  copies
 	// sicknesses are in the order of trace.Sicknesses.
 	sicknesses []*outages
 	prologs    map[core.Peer][]prologSetting

@@ -213,7 +213,7 @@ func (f *Fleet) hearLeft(s *share, state *wire.ShareState) {
 			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: s.row.GivenUp, Detail: detail})
 		} else if s.row.StagedOver {
 			before := int64(f.stopTime(s, state).Add(-2 * jobspec.Simultaneous))
-			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: before, Detail: "a replacement's stage-in may have undone its work"})
+			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: before, Detail: "a replacement's prepare command may have undone its work"})
 		}
 		f.noteStop(s, state)
 		f.judge(r)

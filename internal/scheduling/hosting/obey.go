@@ -56,6 +56,9 @@ func (l *link) obey(sent *wire.ToChild) {
 	case *wire.ToChild_Visit:
 		l.visit(body.Visit)
 		return
+	case *wire.ToChild_Copy:
+		l.copy(body.Copy)
+		return
 	}
 	order := crossing.Copy(l.rules, sent, crossing.Conversion{Job: l.localID})
 	switch m := crossing.Body(order).(type) {

@@ -101,7 +101,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}
-	if err := cmp.Or(checkNames(spec.Pieces), checkRoles(s, spec.Pieces), checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkNodeLosses(s, spec), checkBooking(s, spec), checkUrgency(s, spec)); err != nil {
+	if err := cmp.Or(checkNames(spec.Pieces), checkRoles(s, spec.Pieces), checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkNodeLosses(s, spec), checkBooking(s, spec), checkStaging(s, spec), checkUrgency(s, spec)); err != nil {
 		return err
 	}
 	return cmp.Or(checkReserved(spec), checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))

@@ -52,7 +52,7 @@ func HasChoice(pieces []*tuttiv1.Piece) bool {
 
 // ForParent reports whether a job is the parent's, and not one cluster's.
 func ForParent(spec *tuttiv1.JobSpec) bool {
-	return parentPlans(spec) || spec.GetForParent() || Singleton(spec)
+	return parentPlans(spec) || spec.GetForParent() || Singleton(spec) || spec.GetStageDir() != ""
 }
 
 // parentPlans reports whether a job asks for more than one cluster can plan by itself.

@@ -21,7 +21,7 @@ func checkExcluded(s *site.Site, spec *tuttiv1.JobSpec) error {
 	for piece := range EveryOption(spec.Pieces) {
 		switch c := s.Cluster(piece.Cluster); {
 		case piece.Exclude == "":
-		case parentPlans(spec) || spec.ForParent || c != nil && c.Slurm != nil || piece.OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_REPLACE:
+		case parentPlans(spec) || spec.ForParent || spec.StageDir != "" || c != nil && c.Slurm != nil || piece.OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_REPLACE:
 			return errors.New("only an ordinary job of one size on one cluster can exclude nodes, since a workflow, hetjob, choice, booking, urgent job, " +
 				"reservation or replacement is promised nodes by count: ask for a feature, or have an admin drain a bad node")
 		case c != nil:

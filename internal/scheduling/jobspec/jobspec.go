@@ -104,7 +104,7 @@ func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
 		return spec
 	}
 	shown := proto.CloneOf(spec)
-	shown.Key = ""
+	shown.Key, shown.StageDir = "", ""
 	dropScripts(shown.Pieces...)
 	return shown
 }

@@ -13,6 +13,11 @@ func MayCancel(owner, user string, admin bool) error {
 	return mayChange("cancel", owner, user, admin)
 }
 
+// MayFetch is like MayCancel.
+func MayFetch(owner, user string, admin bool) error {
+	return mayChange("fetch the results of", owner, user, admin)
+}
+
 // MayUpdate is like MayCancel, and leaves priorities to admins.
 func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) error {
 	if request.Priority != nil && !admin {

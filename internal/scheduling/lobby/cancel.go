@@ -61,6 +61,8 @@ func (l *Lobby) vetCancel(by caller, request *tuttiv1.CancelRequest) (do func(),
 			l.host.Cancel(id, cancelledBy(by.user))
 		} else if a := l.arrays[id]; a != nil {
 			l.cancelArray(a, cancelledBy(by.user), false)
+		} else if l.CancelFinished != nil {
+			l.CancelFinished(id, cancelledBy(by.user))
 		}
 	}, nil
 }

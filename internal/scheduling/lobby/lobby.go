@@ -158,6 +158,8 @@ type Lobby struct {
 	MayLinger func(id uint64) bool
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error
+	// CancelFinished, which may be nil, is told of the cancel of a job that has finished, in case something is still being done for it.
+	CancelFinished func(id uint64, reason string)
 	// History has the host's finished jobs.
 	History *history.History
 	// Events has the changes to all its jobs.

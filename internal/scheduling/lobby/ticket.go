@@ -14,8 +14,20 @@ const maxNamed = 3
 
 // Open reports whether a job with this ticket, which may be nil, may compete for nodes.
 // A task that had begun when it was held may, until it is requeued.
-func Open(t *rows.Ticket) bool {
-	return t == nil || t.Outside == 0 && (t.Array != 0 || t.Hold == 0 && len(t.After) == 0)
+func Open(t *rows.Ticket) bool { return t == nil || t.Inputs == 0 && admitted(t) }
+
+func admitted(t *rows.Ticket) bool {
+	return t.Outside == 0 && (t.Array != 0 || t.Hold == 0 && len(t.After) == 0)
+}
+
+// AwaitsOnlyInputs reports whether a ticket, which may be nil, will be open once its job's stage_in has been copied.
+func AwaitsOnlyInputs(t *rows.Ticket) bool { return t.GetInputs() != 0 && admitted(t) }
+
+// WithInputs returns a copy of a ticket, which may be nil, that awaits the transfers with some id, or none.
+func WithInputs(t *rows.Ticket, id uint64) *rows.Ticket {
+	t = revised(t)
+	t.Inputs = id
+	return t
 }
 
 // heldInSeat keeps a held task out of the queue, while its lost attempt still counts against the throttle.
@@ -53,6 +65,8 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 		doubt = "; it may have completed, and tutti release --rerun runs it again; " + t.LastTry
 	}
 	switch failed := slices.IndexFunc(t.After, (*tuttiv1.Dependency).GetFailed); {
+	case AwaitsOnlyInputs(t):
+		return tuttiv1.Cause_CAUSE_STAGING, "its inputs are being copied"
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
 		return t.Hold, "it is held" + doubt
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
@@ -88,6 +102,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(), Unseen: t.GetUnseen(),
 		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
-		Retries: t.GetRetries(),
+		Retries: t.GetRetries(), Inputs: t.GetInputs(),
 	}
 }

@@ -25,6 +25,9 @@ func (g *registry) stored(id uint64) *tuttiv1.Job {
 	if !g.env.Get(core.NumberKey(finishedTable, id), job) {
 		return nil
 	}
+	if res := g.staging.results[id]; res.withholds() {
+		job.Summary.State, job.Summary.Reason = res.row.State, res.row.Reason
+	}
 	return job
 }
 
@@ -50,7 +53,7 @@ func (g *registry) correct(job *tuttiv1.Job) {
 		cluster := l.cluster
 		s.Corrections = jobspec.Correct(s.Corrections, g.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
 	}
-	g.lobby.History.Put(s.Id, job)
+	g.keep(job)
 }
 
 func usedOn(uses []*tuttiv1.ClusterUse, cluster string) (nodeSeconds float64) {

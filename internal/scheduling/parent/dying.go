@@ -14,7 +14,7 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-// leaveLobby follows finish. A workflow that was cancelled after go, has a fence, lingers or is owed epilogs, is dying
+// leaveLobby follows finish. A workflow that was cancelled after go, has a fence, lingers, is owed epilogs or awaits its results, is dying
 // until each child has said that nothing of it is left, and knows that. Until then its dependents wait, and it
 // counts against its array's throttle.
 func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
@@ -23,7 +23,7 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	attempt, groups := r.remains(w)
 	delete(r.behindLast, w.id)
 	forgetful := r.forgetfulOf(w, groups)
-	if groups == nil && r.epilogs[w.id] == nil && !r.mayBeHidden(w.id, job, forgetful) {
+	if groups == nil && r.epilogs[w.id] == nil && !r.staging.results[w.id].withholds() && !r.mayBeHidden(w.id, job, forgetful) {
 		r.lobby.Ended(w.id, job)
 		return
 	}
@@ -103,7 +103,7 @@ func (r *runner) endIfGone(d *rows.ParentDying) bool {
 		r.reviewEpilogsSoon(d.Job)
 		return false
 	}
-	if len(d.Groups) > 0 || r.mayBeHidden(d.Job, dyingForLobby(d), d.Forgetful) {
+	if len(d.Groups) > 0 || r.staging.results[d.Job].withholds() || r.mayBeHidden(d.Job, dyingForLobby(d), d.Forgetful) {
 		return false
 	}
 	delete(r.dying, d.Job)

@@ -267,12 +267,14 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	if w.row.State == tuttiv1.State_STATE_RUNNING {
 		start = core.Time(w.row.ShownStart)
 	}
+	told := jobspec.Word(state)
 	if state == tuttiv1.State_STATE_CANCELLED && reason != "" {
-		r.note(w, 0, "%s", reason)
-	} else {
-		r.note(w, 0, "%s", jobspec.Word(state))
+		told = reason
 	}
-	r.publish(w, &tuttiv1.JobEvent{Event: jobspec.Word(state), ExitCode: exitCode, Reason: reason})
+	if reason = r.awaitResults(w, state, reason); !r.staging.results[w.id].withholds() {
+		r.note(w, 0, "%s", told)
+		r.publish(w, &tuttiv1.JobEvent{Event: jobspec.Word(state), ExitCode: exitCode, Reason: reason})
+	}
 	r.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = ended.Seconds(), exitCode
@@ -280,7 +282,7 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.Recorded = r.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
-	r.lobby.History.Put(w.id, job)
+	r.keep(job)
 	r.env.Delete(core.NumberKey(submissionTable, w.id))
 	r.env.Delete(core.NumberKey(progressTable, w.id))
 	r.driver.evict(w)

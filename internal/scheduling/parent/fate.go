@@ -104,7 +104,7 @@ func (r *runner) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.Stat
 			job.Summary.Start = shown.Started
 		}
 	}
-	r.lobby.History.Put(w.id, job)
+	r.keep(job)
 }
 
 // Settle implements lobby.Host.

@@ -132,6 +132,8 @@ func (p *Parent) hear(l *link, m *wire.ToParent) {
 		p.takeLacks(l, body.Lacks)
 	case *wire.ToParent_EpilogDebts:
 		p.running.hearEpilogDebts(l, body.EpilogDebts)
+	case *wire.ToParent_Copied:
+		p.staging.queue.Hear(l.cluster.Name, body.Copied)
 	case *wire.ToParent_Traits:
 		l.traits = body.Traits
 	case *wire.ToParent_Quote:

@@ -55,6 +55,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		}
 	}
 	ls.live = p.guestsIn(ls, ids)
+	p.listResults(ls)
 	if len(matching) <= shortListing {
 		for _, w := range matching { //nolint:gocritic // sorted in the end
 			ls.live = append(ls.live, w.summary)

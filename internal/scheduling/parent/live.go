@@ -60,6 +60,7 @@ func (p *Parent) evict(w *workflow) {
 	p.timers.Stop(&w.timer)
 	p.counts[w.summary.State]--
 	p.roll.set(w.id, nil)
+	p.dropInputs(w)
 	delete(p.live, w.id)
 	p.running.reviewEpilogsSoon(w.id)
 	p.namesakes.set(w.asked.User, w.asked.Name, w.id, false)

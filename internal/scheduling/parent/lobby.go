@@ -28,7 +28,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 		submission.Stowed = int32(p.lobby.Scripts.Size(id))
 	}
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
-	w := p.admit(submission)
+	w, ticket := p.admit(submission), p.awaitingInputs(spec, ticket)
 	w.row = &rows.ParentProgress{Job: id, Attempt: jobspec.FirstAttempt(id, p.counter.Restored), Reserved: 1, Ticket: ticket}
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
@@ -49,6 +49,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 
 // seek has a waiting workflow ask for a start, once its ticket allows that.
 func (p *Parent) seek(w *workflow) {
+	p.followInputs(w)
 	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
 	w.hasten()
 	if w.eligible() {
@@ -124,6 +125,9 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 // its holds is safe.
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.changing(id)
+	if len(ticket.GetAfter()) > 0 && !w.begun() && jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) == 0 {
+		ticket = p.awaitingInputs(w.asked, ticket) // The jobs that it waits for may change them.
+	}
 	leaves := w.eligible() && !lobby.Open(ticket)
 	joins := !w.eligible() && lobby.Open(ticket)
 	w.row.Ticket = ticket

@@ -24,6 +24,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/partners"
+	"tutti/internal/scheduling/transfers"
 )
 
 // The parent's tables, beside those of lobby, history and jobspec. Submissions sort
@@ -83,7 +84,8 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
 	g.env = g.partners.Env()
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
-	p.lobby.MayLinger = g.mayLinger
+	p.lobby.MayLinger, p.lobby.CancelFinished = g.mayLinger, p.running.cancelResults
+	g.staging = staging{queue: transfers.New(g.env, &p.timers, g.sendCopy), inputs: map[uint64]copies{}, results: map[uint64]*results{}}
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
 	p.lobby.MayLast, p.lobby.MayUseKey = p.mayLast, g.mayUseKey
 	p.lobby.MayBeUrgent, p.lobby.MayBeTenant, g.reservations.tenants = g.mayBeUrgent, g.mayBeTenant, map[string]int32{}
@@ -105,6 +107,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 		return p.loadSearch(key, value)
 	case dyingTable:
 		return p.running.loadDying(key.Number(), value)
+	case resultsTable:
+		return p.running.loadResults(value)
 	case epilogTable:
 		return p.loadEpilogs(key.Number(), value)
 	case lienTable:
@@ -171,6 +175,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	w.row, w.offered = row, row.Reserved
 	p.weighEvents(w)
 	p.running.noteLingering(w)
+	p.noteInputs(w)
 	w.applyChoice()
 	w.applyChanges()
 	w.rankAsAccepted()
@@ -207,5 +212,6 @@ func (p *Parent) Start() {
 	p.running.reviewAllEpilogs()
 	p.startLiens()
 	p.partners.Start()
+	p.startStaging()
 	p.lobby.Start()
 }

@@ -135,7 +135,7 @@ func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 	} else if job := p.guest(id); job != nil {
 		return job
 	}
-	return p.finished(id)
+	return p.showResults(p.finished(id))
 }
 
 func (w *workflow) job() *tuttiv1.Job {

@@ -41,6 +41,7 @@ type registry struct {
 	namesakes namesakes
 
 	reservations reservations
+	staging      staging
 
 	// lobby says which workflows may compete for nodes.
 	lobby    *lobby.Lobby

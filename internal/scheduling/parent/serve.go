@@ -72,6 +72,9 @@ func (p *Parent) Serve(call *core.Call) {
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
+	if request.Fetch {
+		return p.fetch(call, request.Id)
+	}
 	reply := func() {
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
 	}

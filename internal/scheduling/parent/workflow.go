@@ -232,6 +232,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
 	lobby.Explain(s, w.row.Ticket, g.lobby.StuckOn(w.row.Ticket))
+	g.showInputs(w, s)
 	if w.bookedInDoubt() && w.spec.NoRequeue && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}

@@ -137,7 +137,7 @@ func (d *Desk) checkOffer(offer *tuttiv1.Offer) error {
 		return fmt.Errorf("an offer has at most %d clusters and %d users", mostRemotes, mostUsers)
 	case len(offer.Clusters) > 0 && !inRange:
 		return errors.New("an offer needs a quota of node-hours, above 0")
-	case offer.Priority < 0 || offer.Parts < 0 || !isAmount(offer.UrgentNodeHours):
+	case offer.Priority < 0 || offer.Parts < 0 || offer.StageLimit < 0 || !isAmount(offer.UrgentNodeHours):
 		return errors.New("an offer's priority, parts and urgent node-hours cannot be negative")
 	case len(offer.Clusters) > 0 && len(offer.Users) == 0:
 		return errors.New("an offer needs at least one user")

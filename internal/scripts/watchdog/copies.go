@@ -50,7 +50,7 @@ func (s *Scripts) Copy(order *wire.CopyOrder, answer func(*wire.CopyReport)) {
 	s.background(func() { report = s.Host.Copy(order) }, func() { answer(report) })
 }
 
-// Copy implements bridge.Machine. It answers once the transfer has finished, or the order is about to be repeated.
+// Copy implements bridge.Machine. It answers once the transfer has finished, or the order is due to be repeated.
 func (h *Host) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	c := h.copyingFor(order)
 	if c == nil {
@@ -60,7 +60,7 @@ func (h *Host) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	}
 	select {
 	case <-c.finished:
-	case <-time.After(core.CopyPeriod / 2):
+	case <-time.After(core.CopyPeriod):
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,173 @@
+// Package transfers decides when a workflow's files are copied, and keeps both ends of each copy going. It is part of
+// the parent, and saves nothing of a transfer: a new leader is given them all again, and the ends find what is done.
+//
+// The invariants:
+//  1. Both ends of a running transfer are sent its order once in core.CopyPeriod, if they can be. They stop by themselves without it.
+//  2. Only a report with the token that this leader drew finishes a transfer.
+//  3. No two transfers of one user's results from one cluster write the same path at once, so the later version stays.
+package transfers
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// Patience is how long results are tried for while none of their bytes arrive. Each has leastTry all the same.
+	Patience = 30 * time.Minute
+	leastTry = 30 * time.Second
+	// rateMemory is about how far back a rate looks.
+	rateMemory = 5 * time.Second
+)
+
+// An End is a folder on a cluster. Its script has only what a wire.CopyOrder needs.
+type End struct {
+	Cluster string
+	Script  *tuttiv1.Script
+}
+
+// A Transfer copies one piece's inputs or results.
+type Transfer struct {
+	// ID must be the same under every leader.
+	ID      uint64
+	User    string
+	Results bool
+	// Home has the folder of submission, and Far the piece's.
+	Home, Far End
+	// Paths are clean.
+	Paths     []string
+	Submitted core.Time
+	// Changed is called after each report, and once it has finished.
+	Changed func()
+
+	// Report is the latest, or nil. Rate is in bytes a second.
+	Report *wire.CopyReport
+	Rate   float64
+
+	owner   *owner
+	dropped bool
+	// The rest is set once it runs.
+	token      string
+	earlier    []string
+	began      core.Time
+	reportedAt core.Time
+	repeat     timers.Timer
+}
+
+// Running reports whether it has had its turn, and has not finished.
+func (t *Transfer) Running() bool { return t.token != "" && !t.dropped }
+
+// Connected reports whether its ends are known to hear each other.
+func (t *Transfer) Connected(now core.Time) bool {
+	return t.Report.GetConnected() && now.Sub(t.reportedAt) < 3*core.CopyPeriod
+}
+
+// A Sender drops an order for a cluster that is out of reach, and returns an error for one that will never be reached.
+type Sender func(cluster string, order *wire.CopyOrder) (sent bool, _ error)
+
+// A Queue has all of a parent's transfers.
+type Queue struct {
+	env     core.SchedulerEnv
+	timers  *timers.Queue
+	send    Sender
+	routes  map[routeName]*route
+	byToken map[string]*Transfer
+}
+
+// New does not use env. The caller runs the timers.
+func New(env core.SchedulerEnv, queue *timers.Queue, send Sender) *Queue {
+	return &Queue{env: env, timers: queue, send: send, routes: map[routeName]*route{}, byToken: map[string]*Transfer{}}
+}
+
+func (q *Queue) begin(t *Transfer) {
+	var secret []byte
+	for range 2 {
+		secret = binary.BigEndian.AppendUint64(secret, q.env.Random())
+	}
+	t.token, t.began = fmt.Sprintf("%x", secret), q.env.Now()
+	q.byToken[t.token] = t
+	q.keepGoing(t)
+}
+
+func (q *Queue) keepGoing(t *Transfer) {
+	now, err := q.env.Now(), q.order(t, false)
+	if err == nil && t.Results && now.Sub(t.owner.progressed) >= Patience && now.Sub(t.began) >= leastTry {
+		err = fmt.Errorf("nothing has arrived for %.0f minutes", Patience.Minutes())
+	}
+	if err != nil {
+		q.finish(t, &wire.CopyReport{Finished: true, Trouble: err.Error()})
+		return
+	}
+	q.timers.Set(&t.repeat, now.Add(core.CopyPeriod), func() { q.keepGoing(t) })
+	if !t.Connected(now) {
+		t.Rate = 0
+		t.Changed()
+	}
+}
+
+func (q *Queue) order(t *Transfer, stop bool) error {
+	home := &wire.CopyOrder{Token: t.token, Id: t.ID, Results: t.Results, Owner: t.User, Paths: t.Paths, Stop: stop}
+	far := proto.CloneOf(home)
+	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
+	far.Sends, far.Script, far.Earlier = t.Results, t.Far.Script, t.earlier
+	sent, err := q.send(t.Far.Cluster, far)
+	if sent || stop { // An end that waits for the other keeps calling the schedulers.
+		_, err = q.send(t.Home.Cluster, home)
+	}
+	return err
+}
+
+// Hear takes a cluster's report. The far one sends only refusals.
+func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
+	t, now := q.byToken[report.GetToken()], q.env.Now()
+	switch {
+	case t == nil, cluster != t.Home.Cluster && (cluster != t.Far.Cluster || !report.Finished || report.Trouble == ""):
+		return
+	case report.Finished:
+		t.owner.progressed = now
+		q.finish(t, report)
+		return
+	}
+	gain, gap := report.Done-t.Report.GetDone(), now.Sub(t.reportedAt)
+	if gain > 0 {
+		t.owner.progressed = now
+	}
+	if gain >= 0 && gap > 0 && t.Connected(now) {
+		weight := min(gap.Seconds()/rateMemory.Seconds(), 1)
+		if t.Rate == 0 {
+			weight = 1
+		}
+		t.Rate += weight * (float64(gain)/gap.Seconds() - t.Rate)
+	}
+	t.Report, t.reportedAt = report, now
+	t.Changed()
+}
+
+func (q *Queue) finish(t *Transfer, report *wire.CopyReport) {
+	if t.Report, t.Rate = report, 0; report.Trouble == "" && !t.Results {
+		q.remember(t)
+	}
+	q.Drop(t)
+	t.Changed()
+}
+
+// Drop ends a transfer for good, unless it has finished.
+func (q *Queue) Drop(t *Transfer) {
+	if t.Running() {
+		_ = q.order(t, true) // An end that misses it stops soon anyway.
+		q.timers.Stop(&t.repeat)
+		delete(q.byToken, t.token)
+	}
+	if !t.dropped {
+		t.dropped = true
+		q.leave(t)
+	}
+}
