@@ -63,8 +63,10 @@ func TestARetryRunsAFailedJobFromWhatTheSiteHasKept(t *testing.T) {
 	if job := s.finish(rest, tuttiv1.State_STATE_COMPLETED); job.Spec.Limit != 120 || retried(word(array), "--limit", "2m") != rest {
 		t.Errorf("the array's retry is %v", job)
 	}
-	s.finish(retried(word(array)+"_5"), tuttiv1.State_STATE_COMPLETED)
-	if ran := slices.Sorted(slices.Values(strings.Fields(s.read("tasks")))); strings.Join(ran, " ") != "2/4 3/4 3/4 4/4 5/4 5/4 5/4" {
+	if said := retry(1, word(array)+"_5"); !strings.Contains(said, "retry its array") {
+		t.Errorf("the retry of one task said %q", said)
+	}
+	if ran := slices.Sorted(slices.Values(strings.Fields(s.read("tasks")))); strings.Join(ran, " ") != "2/4 3/4 3/4 4/4 5/4 5/4" {
 		t.Errorf("the tasks that ran are %v", ran)
 	}
 
@@ -79,5 +81,30 @@ func TestARetryRunsAFailedJobFromWhatTheSiteHasKept(t *testing.T) {
 	sh.run(0, "credential", "bob", "--out", stranger, "--dir", string(s.Folder))
 	if _, err := s.open(stranger).Retry(s.ctx, workflow, 0); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("another user's retry got %v", err)
+	}
+}
+
+func TestARetryKeepsWhatWasChangedOrIsRefused(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	run := func(code int, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(sh.run(code, append(args, "--dir", string(s.Folder))...))
+	}
+	submit := func(flags ...string) string {
+		return run(0, append([]string{"submit", "--quiet", "-M", "ash", "--limit", "1m", "--hold", "--command", "true"}, flags...)...)
+	}
+	needed, longer, dependent, singleton := submit(), submit("--array", "0-1"), submit("--array", "0-1"), submit("--name", "one", "--after", "singleton")
+	following := submit("--array", "0-1", "--after", "afterany:"+needed)
+	run(0, "limit", "--to", "5m", longer+"_1")
+	run(0, "after", dependent+"_1", "--to", "afterok:"+needed)
+	run(0, "cancel", needed, longer, dependent, singleton, following)
+	if said := run(0, "retry", "--json", longer); !strings.Contains(said, `"limit":300`) {
+		t.Errorf("the retry of an array with a longer limit is %s", said)
+	}
+	run(0, "retry", following)
+	for id, why := range map[string]string{dependent: "dependencies of its own", singleton: "is a singleton"} {
+		if said := run(1, "retry", id); !strings.Contains(said, why) {
+			t.Errorf("the retry of %s said %q", id, said)
+		}
 	}
 }

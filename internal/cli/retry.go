@@ -18,12 +18,12 @@ func newRetryCommand() *cobra.Command {
 		Short: "Run a failed job again, or an array's failed tasks",
 		Long: `Submit again a job that failed, reached its time limit or was cancelled. The site has
 kept its scripts, inputs, folder and environment, so you need none of its files.
-Of an array, the tasks that did not complete run again, with the same indices.
+Of a finished array, the tasks that did not complete run again, with the same indices.
 
 The retry is a new job with an id of its own. Each job has only one retry, so
 repeating the command is safe. If the retry fails too, retry that.`,
 		Example: `  tutti retry 17000
-  tutti retry 18001_4 --limit 4h
+  tutti retry 18001 --limit 4h
   tutti wait $(tutti retry 18001 --json | jq '.[0].id')`,
 	}
 	var limit time.Duration

@@ -16,8 +16,8 @@ import (
 func CheckRetry(job *tuttiv1.Job, user string, admin bool) error {
 	s, why := job.Summary, ""
 	switch {
-	case !Finished(s.State) && s.ArrayId == s.Id:
-		why = "has tasks that have not finished: wait for them, or name one task"
+	case s.ArrayId != 0 && s.ArrayId != s.Id:
+		why = fmt.Sprintf("is a task: retry its array, %d, which runs each task that did not complete", s.ArrayId)
 	case !Finished(s.State):
 		why = "has not finished"
 	case s.State == tuttiv1.State_STATE_COMPLETED:
@@ -28,29 +28,46 @@ func CheckRetry(job *tuttiv1.Job, user string, admin bool) error {
 		why = "is a partner's guest: retry it at its own site"
 	case job.Spec.Book:
 		why = "was a booking, which needs a new time: submit it again"
+	case Singleton(job.Spec):
+		why = "is a singleton, which must look for its namesakes afresh: submit it again"
 	default:
 		return mayChange("retry", s.User, user, admin)
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition, "job %d %s", s.Id, why)
 }
 
-// RetrySpec returns the submission that runs the job with some id again. The original is that job, or its array.
+// RetrySpec returns the submission that runs a job again, or some tasks of an array.
 // It keeps its dependencies, so that a job which was cancelled for one does not run without it.
-func RetrySpec(id uint64, original *tuttiv1.Job, indices []uint32, limit float64) *tuttiv1.JobSpec {
+func RetrySpec(original *tuttiv1.Job, tasks []*tuttiv1.Summary, limit float64) *tuttiv1.JobSpec {
 	spec := proto.CloneOf(original.Spec)
 	if original.Asked != nil {
 		spec.Pieces, spec.Limit = original.Asked, cmp.Or(original.AskedLimit, spec.Limit)
 	}
-	if limit != 0 {
+	if limit = cmp.Or(limit, changedLimit(spec, tasks)); limit != 0 {
 		spec = WithLimit(spec, limit)
 	}
-	spec.Key, spec.Held, spec.Priority = fmt.Sprint("the retry of ", id), false, 0
+	spec.Key, spec.Held, spec.Priority = fmt.Sprint("the retry of ", original.Summary.Id), false, 0
 	if spec.Array != nil {
-		words := make([]string, len(indices))
-		for i, index := range indices {
-			words[i] = strconv.FormatUint(uint64(index), 10)
+		indices := make([]string, len(tasks))
+		for i, task := range tasks {
+			indices[i] = strconv.FormatUint(uint64(task.ArrayIndex), 10)
 		}
-		spec.Array.Whole, spec.Array.Indices = cmp.Or(spec.Array.Whole, spec.Array.Indices), strings.Join(words, ",")
+		spec.Array.Whole, spec.Array.Indices = cmp.Or(spec.Array.Whole, spec.Array.Indices), strings.Join(indices, ",")
 	}
 	return spec
+}
+
+// changedLimit returns the longest limit of some tasks, unless their array's spec has that one too.
+func changedLimit(spec *tuttiv1.JobSpec, tasks []*tuttiv1.Summary) (longest float64) {
+	for _, task := range tasks {
+		longest = max(longest, task.Limit)
+	}
+	for _, piece := range spec.Pieces {
+		for _, option := range Options(piece) {
+			if cmp.Or(option.Limit, piece.Limit, spec.Limit) == longest {
+				return 0
+			}
+		}
+	}
+	return longest
 }

@@ -68,3 +68,10 @@ func (w impatientWriter) Write(data []byte) (written int, _ error) {
 	}
 	return written, nil
 }
+
+// briefly asks one of several questions for one request. Its answer does not keep its place in a lane, or its share of the budget, until the request's end.
+func briefly[Request, Response any](ctx context.Context, ask func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	over, end := context.WithCancel(context.Background())
+	defer end()
+	return ask(context.WithValue(ctx, visitKey{}, &visit{caller: visitOf(ctx).caller, over: over}), request)
+}

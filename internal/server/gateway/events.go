@@ -106,7 +106,7 @@ func (s service) Events(ctx context.Context, r *tuttiv1.EventsRequest) (*tuttiv1
 }
 
 func (s service) Follow(ctx context.Context, r *tuttiv1.EventsRequest, stream tuttiv1connect.SchedulerFollowServerStream) error {
-	page, err := s.eventsOnce(ctx, r)
+	page, err := briefly(ctx, s.Events, r)
 	if err != nil {
 		return err
 	} else if err := stream.Send(page); err != nil || page.Position == "" {
@@ -146,14 +146,7 @@ func (s service) nextPage(ctx context.Context, r *tuttiv1.EventsRequest) (page *
 		return nil, nil, connect.NewError(connect.CodeUnavailable, failure.Error())
 	}
 	if page == nil {
-		page, err = s.eventsOnce(ctx, r)
+		page, err = briefly(ctx, s.Events, r)
 	}
 	return page, next, err
-}
-
-// eventsOnce is Events for a stream, which must not keep each answer's share of the budget until its end.
-func (s service) eventsOnce(ctx context.Context, r *tuttiv1.EventsRequest) (*tuttiv1.EventsResponse, error) {
-	over, end := context.WithCancel(context.Background())
-	defer end()
-	return s.Events(context.WithValue(ctx, visitKey{}, &visit{caller: visitOf(ctx).caller, over: over}), r)
 }
