@@ -43,6 +43,7 @@ func Open(path string) (*Client, error) {
 	}
 	c := &Client{directory{credential: credential, revoked: recallRevoked(path, credential.Revoked)}, leaderFileOf(path)}
 	c.adopt(credential.Directory)
+	c.recallAddresses(path)
 	c.leaders.recall(c.schedulers())
 	return c, nil
 }

@@ -34,6 +34,8 @@ type directory struct {
 	known atomic.Pointer[[]*scheduler]
 	mu    sync.Mutex
 	restores
+	// addressPath is that of the addressFile, if there is to be one.
+	addressPath string
 	// news is the latest replica to have told of more clusters than were known.
 	news atomic.Pointer[news]
 }
@@ -47,7 +49,7 @@ type news struct {
 
 func (d *directory) schedulers() []*scheduler { return *d.known.Load() }
 
-// adopt adds the clusters that a directory has and the client lacks, and follows replicas that have moved. One from a later restore also takes some away.
+// adopt adds the clusters that a directory has and the client lacks. One from a later restore also takes some away.
 func (d *directory) adopt(directory pki.Directory) {
 	listed := directory.Schedulers
 	d.mu.Lock()
@@ -59,11 +61,6 @@ func (d *directory) adopt(directory pki.Directory) {
 	var dropped []*scheduler
 	if directory.Restore > d.restore.Load() {
 		known, dropped = survivors(known, listed)
-	}
-	for group, s := range known[:min(len(known), len(listed))] {
-		if s.isListedAs(listed[group]) && listed[group].Placement > s.at.Load().placement {
-			s.moveTo(listed[group])
-		}
 	}
 	for group := len(known); group < len(listed); group++ {
 		known = append(known, newScheduler(listed[group], d.credential.ClientTLS(group), d))

@@ -48,6 +48,9 @@ func (d *directory) hearOfChange(ctx context.Context, from *scheduler, replica i
 	defer cancel()
 	if listed, err := from.fetchDirectory(ctx, from.addresses()[replica]); err == nil {
 		d.adopt(listed)
+		if d.follow(listed.Schedulers) {
+			d.saveAddresses()
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (r *revokedReplicas) hear(from *scheduler, replica int, digest string) {
 		defer r.mu.Unlock()
 		r.asked[digest] = err == nil
 		if r.path != "" {
-			r.save()
+			saveHint(r.path, r.list.EncodeReplicas())
 		}
 	})
 }
@@ -92,19 +92,6 @@ func (r *revokedReplicas) fetch(from *scheduler, replica int) error {
 	}
 	defer response.Body.Close()
 	return r.merge(response.Body)
-}
-
-// save does nothing where the folder cannot be written. Each client then has to hear for itself.
-func (r *revokedReplicas) save() {
-	file, err := os.CreateTemp(filepath.Dir(r.path), filepath.Base(r.path))
-	if err != nil {
-		return
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(r.list.EncodeReplicas())
-	if file.Close() == nil && err == nil {
-		_ = os.Rename(file.Name(), r.path)
-	}
 }
 
 // vet closes a connection whose replica has been revoked since its handshake.

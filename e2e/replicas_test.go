@@ -34,10 +34,13 @@ func TestSchedulersGainReplicasUnderLoad(t *testing.T) {
 	ids := stop()
 
 	// Neither the agents nor the credentials were made with the replicas that are then left.
-	s.terminate("ash-replica-1")
-	s.terminate("birch-replica-1")
+	queue := []string{"queue", "--credential", filepath.Join(sh.home, "alice.pem"), "--timeout", "1m"}
+	sh.run(0, append(queue, "-M", "ash")...)
+	for _, name := range []string{"parent-replica-1", "ash-replica-1", "birch-replica-1"} {
+		s.terminate(name)
+	}
 	ids = append(ids, s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED).Summary.Id)
-	sh.shows(sh.run(0, "queue", "--credential", filepath.Join(sh.home, "alice.pem"), "--timeout", "1m"), fmt.Sprint(job.Summary.Id))
+	sh.shows(sh.run(0, queue...), fmt.Sprint(job.Summary.Id))
 
 	stop = s.flood([]string{"ash"})
 	sh.run(0, "restart", "--site", writeFile(t, "five.toml", withReplicas(5)))

@@ -1,0 +1,39 @@
+# Adding and moving replicas
+
+## The problem
+
+A site that began with one replica for each scheduler could never have three. A replica could be moved only by a procedure of four steps, which stopped its scheduler twice, restarted every agent and gave every user a new credential.
+
+## Who decides that a group grows
+
+| Option | Verdict |
+| --- | --- |
+| A command that tells the leader its new size | The site file must change too, so there would be two sources that can disagree, and an order to get right |
+| **The site file alone** | Chosen. Every replica of the file follows the log, and the leader [promotes](demoting-a-replica.md) any that has caught up. A change that is cut short is only a group with a replica to promote |
+
+A voter must be able to reach every other. So each message says how many replicas its sender's file has, and nobody is promoted until all the voters list it.
+
+A group of one takes its terms from the date, and a group of three takes such a leap to mean that most of its disks were lost. Reading the code showed that the first leader after a growth would have stopped and held every job. The members now record the term in which the group grew.
+
+## How the others learn an address
+
+| Option | Verdict |
+| --- | --- |
+| Restart everything with the new file | The old procedure. Agents may number 100,000, and with one replica away each restart of another is an outage |
+| Addresses in the log | A replica needs them before it can read the log, and agents and users have none |
+| Each replica says where it is, and is believed | Processes may rightly know one replica by different addresses, as behind the outside check's proxies |
+| **The roster numbers each change, and the highest number wins** | Chosen. A site that has never changed sends nothing |
+
+Replicas tell their peers as they connect. One that has moved calls those that dial it, only to tell them. An agent behind a relay takes the relay's word only as a reason to ask a replica, since a relay could otherwise misdirect its whole block.
+Agents run as if their cluster had five replicas, and never reach those that do not exist. That left sessions, relays and detours as they were.
+
+## What we got wrong
+
+We first had clients learn new addresses in memory only. On separate network namespaces we grew a site from one machine to three, and switched off the first. The schedulers went on, and every command failed, since each began from a credential that named only that machine.
+Clients now keep what they learn in a file beside the credential.
+
+## Not built
+
+**Fewer replicas.** The log's part is the same as a demotion. But a replica must hear from the departing ones until that has committed, and by then its site file no longer has their addresses. It needs a call to the leader before the file changes.
+
+**A retired cluster with no replicas.** [The options](retiring-a-cluster.md) are as they were. We also weighed running its replicas inside the parent's processes, which keeps their ports, folders and credentials, and so saves an admin almost nothing over moving them.
