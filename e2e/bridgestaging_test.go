@@ -31,3 +31,9 @@ func TestBridgeStagesFilesEachWay(t *testing.T) {
 	s := newBridgedSite(t, false)
 	s.stageThrough(s.work+"/on-ash", s.work+"/on-birch")
 }
+
+func TestBridgeStagesFilesThroughSSH(t *testing.T) {
+	if n := newNetwork(t); n != nil {
+		n.researchersSite("").stageThrough("~/staged", "~/staged/too")
+	}
+}

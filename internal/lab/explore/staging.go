@@ -32,8 +32,8 @@ type stagedJob struct {
 	spec  *tuttiv1.JobSpec
 	group int
 	exit  int32
-	// id is zero until a submission has been answered.
-	id uint64
+	// id is zero until a submission has been answered. Task is the same, unless the job is an array of one.
+	id, task uint64
 	// after is the job that it waits for, or nil.
 	after           *stagedJob
 	inputs, results []*stagedPath
@@ -164,6 +164,9 @@ func (s *stagedRun) drawJob(name string) *stagedJob {
 		script.StageOut, job.results[i] = draw("out", i)
 		job.spec.Pieces = append(job.spec.Pieces, &tuttiv1.Piece{Cluster: cluster, Nodes: 1, Script: script})
 	}
+	if s.chance(0.3) {
+		job.spec.Array = &tuttiv1.Array{Indices: "0"}
+	}
 	if s.hasFacilities() {
 		job.group = pick(s.dice, s.site.Facilities...).Group
 	}
@@ -190,6 +193,9 @@ func (s *stagedRun) submit(job *stagedJob) {
 			return
 		}
 		job.id = answer.(*tuttiv1.SubmitResponse).Job.Id
+		if job.task = job.id; job.spec.Array != nil {
+			job.task = jobspec.TaskID(job.id, 0)
+		}
 		s.watch(job)
 		request := pick[proto.Message](s.dice, nil, nil, nil, nil, &tuttiv1.CancelRequest{Id: job.id},
 			&tuttiv1.UpdateRequest{Id: job.id, Held: new(true)}, &tuttiv1.UpdateRequest{Id: job.id, Requeue: true})
@@ -221,7 +227,7 @@ func (s *stagedRun) watch(job *stagedJob) {
 		case *tuttiv1.GetResponse:
 			shown = answer.GetJob().GetSummary()
 		case *tuttiv1.ListResponse:
-			if i := slices.IndexFunc(answer.GetJobs(), func(other *tuttiv1.Summary) bool { return other.Id == job.id }); i >= 0 {
+			if i := slices.IndexFunc(answer.GetJobs(), func(other *tuttiv1.Summary) bool { return other.Id == job.task }); i >= 0 {
 				shown = answer.Jobs[i]
 			} else if err == nil && s.stillComing(job) {
 				s.blame(job, "was not listed at %.3f, before its results were home", s.sim.Now())
@@ -249,7 +255,7 @@ func (s *stagedRun) stillComing(job *stagedJob) bool {
 
 // judge follows the end of all jobs.
 func (s *stagedRun) judge(job *stagedJob) {
-	starts := s.starts[job.id]
+	starts := s.starts[job.task]
 	want := tuttiv1.State_STATE_COMPLETED
 	if anyTrouble(job.inputs) || anyTrouble(job.results) || job.exit != 0 {
 		want = tuttiv1.State_STATE_FAILED
@@ -263,7 +269,7 @@ func (s *stagedRun) judge(job *stagedJob) {
 	case job.end == tuttiv1.State_STATE_COMPLETED && (starts == nil || !allCopied(job.results, s.sim.Now())):
 		s.blame(job, "has completed without its results")
 	}
-	if all := slices.Concat(s.promises[job.id], starts); all != nil && !allCopied(job.inputs, slices.Min(all)) {
+	if all := slices.Concat(s.promises[job.task], starts); all != nil && !allCopied(job.inputs, slices.Min(all)) {
 		s.blame(job, "was promised or started at %.3f, before its inputs had arrived", slices.Min(all))
 	}
 	for _, path := range job.results {
@@ -283,7 +289,7 @@ func (s *stagedRun) judge(job *stagedJob) {
 
 // fetch demands that a job whose results have stayed says so, and that they can come once the trouble is mended.
 func (s *stagedRun) fetch(job *stagedJob) {
-	got, err := sim.Ask[*tuttiv1.GetResponse](s.sim, job.group, &tuttiv1.GetRequest{Id: job.id})
+	got, err := sim.Ask[*tuttiv1.GetResponse](s.sim, job.group, &tuttiv1.GetRequest{Id: job.task})
 	if err == nil && !strings.Contains(got.Job.Summary.Reason, "tutti fetch") {
 		s.blame(job, "does not say that its results have stayed: %s", got.Job.Summary.Reason)
 	}
@@ -293,7 +299,7 @@ func (s *stagedRun) fetch(job *stagedJob) {
 	asked := false
 	s.await(func() bool {
 		if !asked {
-			_, err = sim.Ask[*tuttiv1.UpdateResponse](s.sim, job.group, &tuttiv1.UpdateRequest{Id: job.id, Fetch: true})
+			_, err = sim.Ask[*tuttiv1.UpdateResponse](s.sim, job.group, &tuttiv1.UpdateRequest{Id: job.task, Fetch: true})
 			asked = err == nil
 		}
 		return allCopied(job.results, s.sim.Now())

@@ -120,6 +120,8 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 		}
 		id := jobspec.TaskID(a.row.Id, place)
 		switch job, ok := l.changeable(id); {
+		case job.AwaitsResults && chore.Kind == rows.Chore_KIND_CANCEL && !chore.ForDependency:
+			l.CancelFinished(id, chore.Reason)
 		case !ok, chore.ForDependency && job.Ticket.Detached:
 		case chore.Kind == rows.Chore_KIND_CANCEL:
 			l.host.Cancel(id, chore.Reason)

@@ -126,6 +126,8 @@ type Job struct {
 	Due core.Time
 	// Fenced is set while a lost attempt may still be running.
 	Fenced bool
+	// AwaitsResults is set for one that has finished, while clients are told that it runs since its stage_out is being copied.
+	AwaitsResults bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.
 	Deaf bool
 	// Backlogged is set if some of its nodes are out of touch, and could miss a signal for one more.

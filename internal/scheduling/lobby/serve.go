@@ -71,6 +71,9 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 		} else if !jobspec.Finished(job.State) {
 			a.waiting = true
 		}
+		if job.AwaitsResults {
+			job.State, job.Ended = tuttiv1.State_STATE_RUNNING, 0
+		}
 		// The task that is nearest to starting speaks for the rest.
 		add(tally, job)
 		if !jobspec.Finished(job.State) && (next == nil || Open(job.Ticket) && !Open(next.Ticket)) {

@@ -88,7 +88,9 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 		return job, true
 	}
 	if d := p.running.dying[id]; d != nil {
-		return dyingForLobby(d), true
+		job := dyingForLobby(d)
+		job.AwaitsResults = p.staging.results[id].withholds()
+		return job, true
 	}
 	return p.guestForLobby(id)
 }

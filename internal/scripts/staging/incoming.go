@@ -139,22 +139,27 @@ func (f *incoming) close() {
 func (f *incoming) finish(umask fs.FileMode) error {
 	defer f.close()
 	root, name, mode := f.to.root, f.to.name(f.entry), modeOf(f.entry).Perm()&^umask
+	modified := time.Unix(0, f.entry.Modified)
 	switch {
 	case f.changed:
 		_ = root.Remove(f.partial) // There may be none.
 		return errChanged
 	case f.basis == f.to && f.borrows == blocksIn(f.entry.Size):
-		if info, err := root.Lstat(name); err != nil || info.Mode().Perm() == mode {
-			return err
+		info, err := root.Lstat(name)
+		if err == nil && info.Mode().Perm() != mode {
+			err = root.Chmod(name, mode)
 		}
-		return root.Chmod(name, mode)
+		if err == nil && !info.ModTime().Equal(modified) {
+			_ = root.Chtimes(name, time.Time{}, modified) // Only its owner may, and its bytes are right.
+		}
+		return err
 	}
 	out, err := f.open()
 	if err == nil {
 		err = f.copyBorrowed()
 	}
 	if err == nil {
-		err = errors.Join(out.Chmod(mode), root.Chtimes(f.partial, time.Time{}, time.Unix(0, f.entry.Modified)), synced(out))
+		err = errors.Join(out.Chmod(mode), root.Chtimes(f.partial, time.Time{}, modified), synced(out))
 	}
 	if err != nil {
 		return err

@@ -139,8 +139,9 @@ func (t *tree) describe(name string) (*wire.CopyFrame_Entry, error) {
 
 // carried returns a link's target as the other end is to have it: relative, and within the tree.
 func (t *tree) carried(name, target string) ([]byte, error) {
-	if staysInside(name, target) {
-		return []byte(target), nil
+	// Cleaning cannot change where a link leads, unless it takes out a "..".
+	if clean := path.Clean(target); staysInside(name, clean) && strings.Count(clean, "..") == strings.Count(target, "..") {
+		return []byte(clean), nil
 	}
 	link := filepath.Join(t.root.Name(), name)
 	resolved, err := filepath.EvalSymlinks(link)

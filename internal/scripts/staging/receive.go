@@ -20,6 +20,10 @@ import (
 // So many goroutines hash what the receiver has, and so many wait for files to reach the disk.
 const hashers, finishers = 8, 64
 
+// What is on its way is lost with a connection, and buffers could hold a gigabyte. So the receiver asks for only
+// leastWindow at a time, or one part in windowsInAll of the whole, in steps of blocksInWant.
+const leastWindow, windowsInAll, blocksInWant = 64 << 20, 32, 8
+
 // A receiver is the receiving end of one try.
 type receiver struct {
 	*try
@@ -36,6 +40,9 @@ type receiver struct {
 	unfinished atomic.Int64
 	complete   chan struct{}
 	changed    atomic.Pointer[string]
+	// awaited counts the bytes that have been asked for with no hash, and have not come. Arrived is signalled when it falls.
+	awaited atomic.Int64
+	arrived chan struct{}
 }
 
 type folderName struct {
@@ -44,7 +51,7 @@ type folderName struct {
 }
 
 func (t *try) receive(listings <-chan *listing) error {
-	r := &receiver{try: t, folders: map[folderName]bool{}, complete: make(chan struct{})}
+	r := &receiver{try: t, folders: map[folderName]bool{}, complete: make(chan struct{}), arrived: make(chan struct{}, 1)}
 	select {
 	case r.list = <-listings:
 	case <-t.over.Done():
@@ -230,13 +237,31 @@ func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
 	if r.files.Store(index, f); blocks == 0 {
 		r.finish(f)
 	}
-	if offered < blocks {
-		if err := r.want(&wire.CopyFrame_Want{Entry: index, Block: offered, Count: blocks - offered}, e.Size > blockSize); err != nil {
+	for number := int64(0); number < offered && r.over.Err() == nil; number++ {
+		offers <- offer{f, number}
+	}
+	for first := offered; first < blocks; first += blocksInWant {
+		if err := r.awaitRoom(); err != nil {
+			return err
+		}
+		r.awaited.Add(min(blocksInWant*blockSize, e.Size-first*blockSize))
+		if err := r.want(&wire.CopyFrame_Want{Entry: index, Block: first, Count: min(blocksInWant, blocks-first)}, e.Size > blockSize); err != nil {
 			return err
 		}
 	}
-	for number := int64(0); number < offered && r.over.Err() == nil; number++ {
-		offers <- offer{f, number}
+	return nil
+}
+
+func (r *receiver) awaitRoom() error {
+	for r.awaited.Load() >= max(leastWindow, r.bytes.Load()/windowsInAll) {
+		if err := r.data[0].flush(); err != nil {
+			return err
+		}
+		select {
+		case <-r.arrived:
+		case <-r.over.Done():
+			return r.over.Err()
+		}
 	}
 	return nil
 }
@@ -295,11 +320,20 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 		}
 		if sum := hashOf(block.Number, data); string(sum[:]) != string(block.Hash) {
 			return broken(errBadHash)
+		} else if err := r.checkAwake(); err != nil {
+			return err
 		}
 		if err := f.write(block.Number, data); errors.Is(err, fs.ErrNotExist) {
 			block.Changed = true // Its partial file or its folder has been removed.
 		} else if err != nil {
 			return f.to.blame("write", f.entry, err)
+		}
+	}
+	if block.Number >= f.offered() {
+		r.awaited.Add(-int64(len(data)))
+		select {
+		case r.arrived <- struct{}{}:
+		default:
 		}
 	}
 	if r.done.Add(int64(len(data))); f.count(block) {
@@ -312,6 +346,11 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 func (r *receiver) finish(f *incoming) {
 	r.files.Delete(f.index)
 	r.finishing.Go(func() error {
+		if err := r.checkAwake(); err != nil {
+			f.close()
+			r.end(err)
+			return nil
+		}
 		switch err := f.finish(r.Umask); {
 		case errors.Is(err, errChanged), errors.Is(err, fs.ErrNotExist):
 			r.changed.Store(new(path.Join(r.Order.Paths[f.entry.Path], string(f.entry.Name))))

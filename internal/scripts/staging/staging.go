@@ -60,6 +60,8 @@ type try struct {
 	workers sync.WaitGroup
 
 	bytes, done atomic.Int64
+	// spokeAt is when it last showed the other end that it is alive.
+	spokeAt atomic.Pointer[time.Time]
 }
 
 // An outcome that is a verdict finishes the transfer. If it is this end's own, the other has yet to hear it.
@@ -90,6 +92,7 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	}
 	t := &try{End: e, control: conns[0], data: conns[1:]}
 	t.over, t.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	t.spokeAt.Store(new(time.Now()))
 	listings, deaf := make(chan *listing, 1), make(chan struct{})
 	t.start(func() error {
 		defer close(deaf)
@@ -177,9 +180,21 @@ func (t *try) keepAlive() error {
 		}
 	}
 	return t.repeat(func() error {
+		if err := t.checkAwake(); err != nil {
+			return err
+		}
+		t.spokeAt.Store(new(time.Now()))
 		t.Progress(t.progress())
 		return t.control.send(&wire.CopyFrame{Report: t.progress()})
 	})
+}
+
+// checkAwake fails once this end has been paused for so long that another may have finished the transfer, and a script be using its files.
+func (t *try) checkAwake() error {
+	if time.Since(*t.spokeAt.Load()) >= silence {
+		return broken(errors.New("this end was paused"))
+	}
+	return nil
 }
 
 func (t *try) repeat(do func() error) error {

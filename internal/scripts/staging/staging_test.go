@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
@@ -185,6 +186,25 @@ func TestATreeArrivesAsItIs(t *testing.T) {
 	write(t, r.from.Dir, "data/run me\n\xff.sh", 10, 0o755)
 	write(t, r.from.Dir, "deep/down/model.bin", 3*blockSize, 0o444)
 	must(t, os.Mkdir(r.from.Dir+"/data/empty", 0o755), os.Symlink("../sizes/1", r.from.Dir+"/data/many/link"))
+	r.succeed()
+}
+
+func TestAFileThatIsThereAlreadyGetsItsTimeAndMode(t *testing.T) {
+	r, then := newRig(t, "data"), time.Unix(1e9, 0)
+	write(t, r.from.Dir, "data/a", 9, 0o755)
+	write(t, r.to.Dir, "data/a", 9, 0o644)
+	must(t, os.Chtimes(r.from.Dir+"/data/a", then, then), os.Symlink("./later", r.from.Dir+"/data/link"))
+	report := r.try()
+	info, err := os.Stat(r.to.Dir + "/data/a")
+	target, _ := os.Readlink(r.to.Dir + "/data/link")
+	if must(t, err); report.Trouble != "" || !info.ModTime().Equal(then) || info.Mode() != 0o755 || target != "later" {
+		t.Error(report, info.ModTime(), info.Mode(), target)
+	}
+}
+
+func TestAFileThatIsLargerThanTheWindowArrives(t *testing.T) {
+	r := newRig(t, "a")
+	write(t, r.from.Dir, "a", leastWindow+blocksInWant*blockSize+5, 0o644)
 	r.succeed()
 }
 
