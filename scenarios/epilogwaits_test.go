@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
@@ -66,7 +65,7 @@ func shareANode(a, b string) bool {
 func TestNoEpilogRunsBesideAWorkflowOnIdleClusters(t *testing.T) {
 	s := withEpilogs(t, 2)
 	s.send(1, job("w", "ann", 100, on("a", 1), on("b", 1)))
-	s.send(20, job("rest", "bob", 10, on("a", 3)))
+	s.send(20, job("rest", "bob", 10, on("a", 2))) // The workflow keeps one spare.
 	r := s.finish(200)
 	r.wantEpilogsApart("w")
 	r.wantStart("rest", 25, 26)
@@ -353,14 +352,38 @@ func TestAnEpilogWaitsPastTheLimitForAPartnerThatMayBeFrozen(t *testing.T) {
 	s.finish(1500).wantEpilogsApart("w")
 }
 
-func TestKnownAHungPrologCostsANarrowPieceWithAnEpilogItsStart(t *testing.T) {
-	s := withEpilogs(t, 2)
-	taught := s.teach(10)
-	s.send(taught, ailing("a1", "hang"))
-	s.send(taught+1, fixed(job("w", "ann", 200, on("a", 2), on("b", 1))))
-	next := fixed(job("next", "bob", 200, on("a", 2), on("b", 1)))
-	next.Begin = new(taught + 45)
-	s.send(taught+2, next)
-	s.RunUntil(taught + 60)
-	knownbug.Expect(t, "D54-1", errorIf(s.gaveUp("w"), "two nodes were idle throughout its lead, and it lost its start"))
+func TestOneSickNodeCostsANarrowPieceWithAnEpilogNoStartWhileOthersAreIdle(t *testing.T) {
+	for _, how := range []string{"hang", "prolog", trace.Launch} {
+		t.Run(how, func(t *testing.T) {
+			s := withEpilogs(t, 2)
+			taught := s.teach(10)
+			s.send(taught, ailing("a1", how))
+			s.send(taught+1, fixed(job("w", "ann", 200, on("a", 2), on("b", 1))))
+			next := fixed(job("next", "bob", 200, on("a", 2), on("b", 1)))
+			next.Begin = new(taught + 45)
+			s.send(taught+2, next)
+			if s.RunUntil(taught + 60); s.gaveUp("w") {
+				t.Error("two nodes were idle throughout its lead, and it lost its start")
+			}
+			s.finish(taught + 1000).wantEpilogsApart("w")
+		})
+	}
+}
+
+// The idle nodes are promised from just after its start, so none can be a spare.
+func TestANodeThatIsIdleOnlyForTheLeadReplacesOneWhosePrologFails(t *testing.T) {
+	for _, how := range []string{"hang", "prolog"} {
+		t.Run(how, func(t *testing.T) {
+			s := withEpilogs(t, 2)
+			taught := s.teach(10)
+			s.send(taught, ailing("a1", how))
+			w, next := fixed(job("w", "ann", 200, on("a", 2), on("b", 1))), fixed(job("next", "bob", 200, on("a", 2), on("b", 1)))
+			w.Begin, next.Begin = new(taught+50), new(taught+150)
+			s.send(taught+1, w)
+			s.send(taught+2, next)
+			if s.wantAt(taught+60, "w", running); s.gaveUp("w") {
+				t.Error("two nodes were idle throughout its lead, and it lost its start")
+			}
+		})
+	}
 }

@@ -24,6 +24,17 @@ const renudge = 250 * time.Millisecond
 // nodesPerKeptSpare bounds the spares whose epilogs must wait, and which so stay idle for the whole run.
 const nodesPerKeptSpare = 32
 
+// keptSpares returns that bound for a piece. A narrow one has a spare too, unless that would keep a job waiting.
+func (r *preparer) keptSpares(nodes int32) int32 {
+	if r.anyWaits() {
+		return nodes / nodesPerKeptSpare
+	}
+	return max(1, nodes/nodesPerKeptSpare)
+}
+
+// anyWaits reports whether the queue has any entry with no promised start.
+func (r *preparer) anyWaits() bool { return r.planner.Tree.Len() > len(r.planner.Placed()) }
+
 // A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
 // hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle. Until then one is earmarked.
 const (
@@ -103,7 +114,7 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 				p.spares = planner.SparesFor(p.want)
 			}
 			if b.preparer.times.waits(p.piece) {
-				p.spares = min(p.spares, p.want/nodesPerKeptSpare)
+				p.spares = min(p.spares, b.preparer.keptSpares(p.want))
 			}
 		}
 		p.chargedBefore, p.stageSpent = core.Time(h.Row.StageInsCharged[i]), time.Duration(h.Row.StageInsSpent[i])
