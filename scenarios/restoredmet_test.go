@@ -13,18 +13,25 @@ func TestARestoredJobIsSetApartIfAnotherSchedulerRunsItsDependent(t *testing.T) 
 	for name, c := range map[string]struct {
 		restored, away string
 		first, next    []trace.Piece
-		arrays         bool
+		arrays, brief  bool
 	}{
-		"a cluster's":     {restored: "a", first: onA, next: onB},
-		"the parent's":    {restored: parent, first: onBoth, next: onB},
-		"of a workflow":   {restored: "a", first: onA, next: []trace.Piece{on("b", 1), on("b", 1)}},
-		"task by task":    {restored: "a", first: onA, next: onB, arrays: true},
-		"once it is back": {restored: "a", first: onA, next: onB, away: "b"},
+		"a cluster's":                 {restored: "a", first: onA, next: onB},
+		"the parent's":                {restored: parent, first: onBoth, next: onB},
+		"of a workflow":               {restored: "a", first: onA, next: []trace.Piece{on("b", 1), on("b", 1)}},
+		"task by task":                {restored: "a", first: onA, next: onB, arrays: true},
+		"once it is back":             {restored: "a", first: onA, next: onB, away: "b"},
+		"finished":                    {restored: "a", first: onA, next: onB, brief: true},
+		"a finished workflow":         {restored: "a", first: onA, next: []trace.Piece{on("b", 1), on("b", 1)}, brief: true},
+		"finished tasks":              {restored: "a", first: onA, next: onB, arrays: true, brief: true},
+		"a workflow's finished tasks": {restored: "a", first: onA, next: []trace.Piece{on("b", 1), on("b", 1)}, arrays: true, brief: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := replicated(t)
 			s.restore(c.restored, 10, 50, 60)
 			first, next := notBefore(20, job("first", "ann", 5, c.first...)), job("next", "ann", hour, c.next...)
+			if c.brief {
+				next = job("next", "ann", 2, c.next...)
+			}
 			if next.AfterOK = []string{"first"}; c.arrays {
 				first.Tasks, next.Tasks, next.AfterOK, next.AfterCorr = 2, 2, nil, next.AfterOK
 			}

@@ -371,7 +371,7 @@ func (r *preparer) fill() {
 				exclude = r.fleet.UnfitForSpares(p.berth)
 			}
 			undo := r.planner.AsTenant(p.run.Job)
-			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.FreeBut(exclude), home, int64(r.backBy(p, forSpares)), int64(p.until))
+			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.FreeBut(exclude), home, int64(r.backBy(p)), int64(p.until))
 			undo()
 			if planner.Total(take) > 0 {
 				p.isStirred = true // It is counted here and now.
@@ -384,15 +384,14 @@ func (r *preparer) fill() {
 }
 
 // backBy returns when a node that joins a preparation now is free again, unless a hold runs on it. An ordinary job has
-// no promise to keep, so it counts on running there. A spare whose epilog must wait is not free before then either,
-// but a replacement only takes the place of a node that the plan had.
-func (r *preparer) backBy(p *preparation, spare bool) core.Time {
+// no promise to keep, so it counts on running there. A node whose epilog must wait is not free before then either.
+func (r *preparer) backBy(p *preparation) core.Time {
 	prolog := r.longestProlog(p.piece)
 	if p.census.Overdue > 0 && p.census.Passed == 0 {
 		prolog = max(prolog, r.cluster.Prolog.Limit)
 	}
 	back := max(p.start.Add(core.StartWindow), r.env.Now().Add(prolog)).Add(r.longestTail(p.piece))
-	if !p.promised || spare && r.times.waits(p.piece) {
+	if !p.promised || r.times.waits(p.piece) {
 		return max(back, p.until)
 	}
 	return back

@@ -1,8 +1,11 @@
 package lobby
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -17,22 +20,29 @@ type inquest struct {
 	// silent has the groups that have yet to answer.
 	silent []int
 	timer  timers.Timer
+	// oldest is the lowest id of the held jobs and their arrays.
+	oldest uint64
+	// answering has the groups for whose questions the history is being read.
+	answering []int
 }
 
 func (l *Lobby) startInquest() {
-	held := func(id uint64) bool {
-		job, _ := l.host.Live(id)
-		return job.Ticket.GetRestored() == heldAfterRestore
+	if !l.host.RestoredAlone() {
+		return
 	}
-	if l.host.RestoredAlone() && slices.ContainsFunc(l.host.LiveIDs(), held) {
-		l.inquest.silent = l.otherLobbies()
+	for _, id := range l.host.LiveIDs() {
+		if job, _ := l.host.Live(id); job.Ticket.GetRestored() == heldAfterRestore {
+			l.inquest.silent, l.inquest.oldest = l.otherLobbies(), cmp.Or(job.Ticket.GetArray(), id)
+			return
+		}
 	}
 }
 
 // askOfMet follows the opening of any session.
 func (l *Lobby) askOfMet() {
 	for _, group := range l.inquest.silent {
-		l.host.Tell(l.toward(group), &wire.JobNews{Naming: &wire.JobNews_Naming{From: int32(l.group), To: int32(group), Restored: true}})
+		question := &wire.JobNews_Naming{From: int32(l.group), To: int32(group), Restored: true, Jobs: []uint64{l.inquest.oldest}}
+		l.host.Tell(l.toward(group), &wire.JobNews{Naming: question})
 		l.timers.Set(&l.inquest.timer, l.env.Now().Add(namingGap), l.askOfMet)
 	}
 }
@@ -45,36 +55,93 @@ func (l *Lobby) hearOfMet(m *wire.JobNews_Naming) {
 		l.noteMet(m.Met, false)
 		return
 	}
-	l.host.Tell(l.toward(from), &wire.JobNews{Naming: &wire.JobNews_Naming{From: m.To, To: m.From, Restored: true, Answered: true, Met: l.metOn(from)}})
+	if len(m.Jobs) == 0 || slices.Contains(l.inquest.answering, from) {
+		return // The question will be repeated.
+	}
+	l.inquest.answering = append(l.inquest.answering, from)
+	found := &metSet{group: from, oldest: m.Jobs[0], seen: map[bygone]bool{}}
+	l.addMetByLive(found)
+	l.addMetByFinished(found, 0, func(err error) {
+		l.inquest.answering = slices.DeleteFunc(l.inquest.answering, func(group int) bool { return group == from })
+		if err == nil {
+			l.host.Tell(l.toward(from), &wire.JobNews{Naming: &wire.JobNews_Naming{From: m.To, To: m.From, Restored: true, Answered: true, Met: found.met}})
+		}
+	})
 }
 
-// metOn returns the dependencies on a group's jobs of the live jobs, tasks and arrays that wait for nothing any more.
-func (l *Lobby) metOn(group int) (met []*tuttiv1.Dependency) {
-	seen := map[bygone]bool{}
-	add := func(after ...*tuttiv1.Dependency) {
-		for _, d := range after {
-			if gone := (bygone{id: d.Job, kind: d.Kind}); d.Job != 0 && core.GroupOf(d.Job) == group && !seen[gone] {
-				met, seen[gone] = append(met, &tuttiv1.Dependency{Job: d.Job, Kind: d.Kind}), true
-			}
+// A metSet collects the dependencies that have been met on one group's jobs, from the oldest that it asks about.
+type metSet struct {
+	group  int
+	oldest uint64
+	seen   map[bygone]bool
+	met    []*tuttiv1.Dependency
+}
+
+func (s *metSet) add(after ...*tuttiv1.Dependency) {
+	for _, d := range after {
+		if gone := (bygone{id: d.Job, kind: d.Kind}); d.Job >= s.oldest && core.GroupOf(d.Job) == s.group && !s.seen[gone] {
+			s.met, s.seen[gone] = append(s.met, &tuttiv1.Dependency{Job: d.Job, Kind: d.Kind}), true
 		}
 	}
+}
+
+// addMetByFinished reads the history from an id on, a slice at a time and off the loop. A job that has started had met all of its dependencies.
+func (l *Lobby) addMetByFinished(found *metSet, from uint64, done func(error)) {
+	var next uint64
+	var err error
+	l.env.Browse(func(archive core.Archive) {
+		tasks := map[uint64][]uint32{}
+		next, err = l.History.Older(archive, core.Never, from, func(s *tuttiv1.Summary, row []byte) (bool, error) {
+			if s.Start == 0 {
+				return true, nil
+			}
+			facts, err := l.records.Decode(row)
+			if found.add(facts.Spec.GetAfter()...); facts.Array != 0 {
+				tasks[facts.Array] = append(tasks[facts.Array], s.ArrayIndex)
+			}
+			return true, err
+		})
+		for _, array := range slices.Sorted(maps.Keys(tasks)) {
+			spec := &tuttiv1.JobSpec{}
+			err = cmp.Or(err, archive.Find(core.NumberKey(specTable, array), func(value []byte) error { return proto.Unmarshal(value, spec) }))
+			found.add(waitedForAsAWhole(spec)...)
+			counterparts := jobspec.Counterparts(spec)
+			for _, index := range tasks[array] {
+				found.add(counterparts(index)...)
+			}
+		}
+	}, func() {
+		if err != nil || next == 0 {
+			done(err)
+		} else {
+			l.addMetByFinished(found, next, done)
+		}
+	})
+}
+
+// waitedForAsAWhole returns those of an array's dependencies that all of its tasks share.
+func waitedForAsAWhole(spec *tuttiv1.JobSpec) []*tuttiv1.Dependency {
+	return slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return jobspec.TaskByTask(spec, d) })
+}
+
+// addMetByLive adds those of the live jobs, tasks and arrays that wait for nothing any more.
+func (l *Lobby) addMetByLive(found *metSet) {
 	for _, id := range slices.Sorted(maps.Keys(l.names)) {
 		if job, ok := l.changeable(id); ok && len(job.Ticket.GetAfter()) == 0 {
-			add(l.names[id]...)
+			found.add(l.names[id]...)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		if a := l.arrays[id]; len(a.row.After) == 0 {
-			add(l.metBy(a)...)
+			found.add(l.metBy(a)...)
 		}
 	}
-	return met
 }
 
 // metBy does that for an array that no longer waits as a whole, and for any group.
 func (l *Lobby) metBy(a *array) []*tuttiv1.Dependency {
 	spec := l.outlineOf(a)
-	met := slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return jobspec.TaskByTask(spec, d) })
+	met := waitedForAsAWhole(spec)
 	if len(met) == len(spec.After) {
 		return met
 	}
