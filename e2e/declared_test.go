@@ -29,6 +29,8 @@ func (s *site) wantServiceExits() {
 		s.touch(fmt.Sprint(id, ".done"))
 		s.finish(id, want)
 	}
+	unstaged := `name = "db" | service = true | service_exit = "ignore" | prepare = "exit 4" | command = "sleep 999"`
+	s.finish(s.submitFile("", unstaged, `needs = ["db"] | command = "true"`), tuttiv1.State_STATE_FAILED)
 	unready := `name = "db" | service = true | service_exit = "ignore" | ready = "false" | command = "exit 3"`
 	s.finish(s.submitFile("", unready, `needs = ["db"] | command = "true"`), tuttiv1.State_STATE_FAILED)
 }

@@ -72,6 +72,17 @@ func TestEachSchedulersRestoreStopsItsScriptsWithTheirGraceAndRunsThemAgainOnceA
 	}
 }
 
+func TestAWholeRestoreGivesTheirGraceToScriptsThatHaveOutlivedTheirAgents(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	id := s.startSaving(s.spec(1, time.Hour, savesSlowly))
+	sh.run(0, "backup", "site.zip")
+	for _, p := range must(s.Folder.Processes())(t) {
+		s.terminate(p.Name())
+	}
+	sh.run(0, "restore", "site.zip")
+	s.wantLogs(id, 1, "began saved")
+}
+
 func TestTheKeyOfAJobThatARestoredClusterLacksMakesNoSecondJob(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "backup", "site.zip")

@@ -12,3 +12,18 @@ Each row below was fixed by one rule, and has a test that fails without it. The 
 Our first test of D54-2 passed without the fix. With a short `prepare_limit` the partner's lead begins so late that the epilogs are over by then.
 
 S1 and S2 had been shown by 150 timings of one explorer seed each. The two small tests replace those.
+
+## What a tester found meanwhile
+
+| Find | Cause | The rule | Test |
+| --- | --- | --- | --- |
+| T52-1: `release --restored` ran a job again whose dependent had finished on another scheduler | The others answered the restored one from their live jobs only | They also read their history, off the loop. The question names the oldest held job, which keeps the answer short | `TestARestoredJobIsSetApartIfAnotherSchedulerRunsItsDependent` |
+| T52-2: a whole restore gave 5 s to scripts that had outlived their agents | It stopped them as `tutti down` does | It stops them as for a requeue. One that is frozen is still killed, since nobody can say whether a later attempt has followed it | `TestAWholeRestoreGivesTheirGraceToScriptsThatHaveOutlivedTheirAgents` |
+| T52-3: `service_exit = "ignore"` hid a failed `prepare` | A stage-in's order is made from the script's | It drops that setting with the service's others | `TestAServicesErrorMeansWhatItsOwnerHasSaid` |
+| T52-4: it also hid an error that a lost node had caused | The watchdog dropped the code before a scheduler could weigh it against the loss | The report says that an error was ignored, and a loss explains that as it does any failure | `TestAnErrorThatIsToBeIgnoredIsStillPutDownToALostNode` |
+| T52-5: `retry_on` lost a race with a partner that failed for the closed socket | Only the code of the piece that was dated first counted | Any failure within the 0.25 s in which ends have no order counts | `TestEitherOfTwoCloseFailuresHasAWorkflowTriedAgain` |
+| T52-7: a restore thawed a stale attempt, which overwrote a finished result | Agents kept the time of their last order only in memory, and a restart looked like no order | They save it with their scheduler's progress, and at each start. After a reboot they give a time that is no earlier | `TestARestartedAgentStillTellsWhenItWasLastToldToStartAShare` |
+| T52-8: the dependent of a job that the backup lacked passed its epilog | The restore's fence covered only the backup's ids | It also covers the jobs that were found | `TestTheDependentOfAJobThatTheBackupLacksWaitsForItsEpilog` |
+
+For T52-7, to count every restart of an agent as an order would have been safe and shorter. But a whole restore restarts every agent, so no frozen script would ever have had its grace.
+Our first fix of T52-1 read an array's row in the midst of a scan, and the two waited for one lock.

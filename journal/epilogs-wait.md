@@ -69,3 +69,22 @@ To plan the replacement only for the lead did not save that start.
 
 A bridge and a partner at first ignored a commit's wait for epilogs (D54-2). That [has been mended](closing-known-rows.md).
 The explorer has no seed with a `node_epilog`.
+
+## A spare for a narrow piece (D54-1, still open)
+
+We built three ways to give a piece of under 32 nodes its protection back, and played each on the load above, with no health check, on seeds 1 to 3.
+
+| Build | Late at the first T, of about 4,000 | Late at any T | Utilisation, % |
+| --- | --- | --- | --- |
+| no spare | 4 | 16 | 93.1, 92.9, 93.7 |
+| one spare, if a node is free for the whole run | 3 | 13 | 91.1, 90.2, 91.8 |
+| the same, and the plan keeps that node for the whole run | 2 | 11 | 90.9, 90.8, 91.8 |
+| one spare only while no job waits, and a replacement that needs a node only for the lead | 4 | 25 | 93.3, 93.1, 93.7 |
+
+A spare that is always kept costs 2.2 points, or about 1,000 node-hours in each run, and saves under one first start in that time. The counts are too small to show even that.
+The commit *Keep a spare for every piece whose epilogs wait* has the third build, and the next one undoes it.
+
+The replacement in the last row saves its own start with a node that is promised to a later one. It broke 40 appointments where the first row broke 20, so we left it out.
+**We kept the spare that is taken only while no job waits.** These clusters are always full, so they do not show its gain. The row stays open for a busy cluster.
+
+Of the 16 late starts, 13 were launches that failed at T. A test of each machine during the lead would find most of those with no idle node, and is still the thing to try.

@@ -217,6 +217,18 @@ func TestAJobThatTheBackupLacksIsStoppedAndBilledAndItsDependentWaits(t *testing
 	}
 }
 
+func TestTheDependentOfAJobThatTheBackupLacksWaitsForItsEpilog(t *testing.T) {
+	s, programs := machines(t), prolog("a[1-4]", 1, 1)
+	programs.Epilog = []float64{60, 60}
+	s.send(0, programs)
+	s.restore("a", 5, 200, 210)
+	s.send(10, job("done", "ann", 193, on("a", 2)))
+	s.RunUntil(20)
+	next := s.dependOn("done")
+	s.wantAllAt(260, pending, next.Id)
+	s.wantAllAt(300, completed, next.Id)
+}
+
 // The script's machine is cut off, so the script may go on using the second node.
 func TestARestoredClusterGivesAwayNoNodeUntilEveryMachineIsAccountedFor(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -12,8 +12,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
@@ -91,6 +89,8 @@ func (a *Agent) SetPlace(number uint64) { a.greeting.Place = number }
 // KeepProgress gives its scheduler's, as it was last saved, and what saves it without blocking. It comes before any session.
 func (a *Agent) KeepProgress(kept *wire.Progress, keep func(*wire.Progress)) {
 	a.greeting.Progress, a.keep = kept, keep
+	// After a reboot the clock has begun again, and any of its readings is later than that order.
+	a.lastOrders.note(unknownEpoch, min(core.Time(kept.GetOrdered()), a.env.Now()))
 }
 
 // SetNoCgroup says whether scripts run without control groups. It comes before any session.
@@ -150,6 +150,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_Arm:
 		a.arm(order.Arm)
 	case *wire.ToAgent_Start:
+		a.saveProgress(a.greeting.Progress)
 		a.start(order.Start)
 	case *wire.ToAgent_Extend:
 		a.extend(order.Extend)
@@ -184,11 +185,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_TroublesSaved:
 		a.confirm(order.TroublesSaved)
 	case *wire.ToAgent_Progress:
-		if a.keep != nil {
-			a.greeting = proto.CloneOf(a.greeting) // The old one may still be on its way.
-			a.greeting.Progress = order.Progress
-			a.keep(order.Progress)
-		}
+		a.saveProgress(order.Progress)
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}

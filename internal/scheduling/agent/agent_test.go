@@ -250,3 +250,20 @@ func TestAdoptedScriptsKeepTheirNodesAndTheirEnds(t *testing.T) {
 	r.start(r.piece(3, 0))
 	r.wantRefused(3, "busy with job 1")
 }
+
+func TestARestartedAgentStillTellsWhenItWasLastToldToStartAShare(t *testing.T) {
+	r, kept := newRig(t, nil), &wire.Progress{}
+	r.agent.KeepProgress(kept, func(p *wire.Progress) { kept = p })
+	r.until(3)
+	r.start(r.piece(1, 0))
+	for now, want := range map[int]int{50: 3, 2: 2} { // The second follows a reboot.
+		env := coretest.NewEnv(0)
+		env.Time = core.Time(seconds(now))
+		next := agent.New(env, cluster, 1, nil)
+		next.KeepProgress(kept, func(*wire.Progress) {})
+		next.Connected(core.Peer{Group: 1})
+		if told := env.Sent[0].Message.GetFromAgent().LastOrders; len(told) != 1 || told[0].At != seconds(want) || told[0].Epoch == 0 {
+			t.Errorf("at second %d it tells of %v", now, told)
+		}
+	}
+}

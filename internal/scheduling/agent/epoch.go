@@ -1,6 +1,10 @@
 package agent
 
 import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
@@ -25,4 +29,17 @@ func (l *lastOrders) list() (orders []*wire.LastOrder) {
 		}
 	}
 	return orders
+}
+
+// unknownEpoch is that of an order to an earlier incarnation. No scheduler takes it for its own.
+const unknownEpoch = math.MaxUint64
+
+// saveProgress follows each order which shows that the scheduler may have begun another attempt of some job, here or elsewhere.
+// Its time outlasts this incarnation, or a restart would look as if the lost scheduler had fallen silent sooner.
+func (a *Agent) saveProgress(p *wire.Progress) {
+	if a.keep != nil {
+		a.greeting = proto.CloneOf(a.greeting) // The old one may still be on its way.
+		a.greeting.Progress = &wire.Progress{Own: p.GetOwn(), Parents: p.GetParents(), Ordered: int64(a.env.Now())}
+		a.keep(a.greeting.Progress)
+	}
 }

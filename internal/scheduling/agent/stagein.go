@@ -22,7 +22,7 @@ const StageInsTold = 10 * time.Second
 // StageLaunch returns an order, with no share or window, that runs a job's prepare command in the place of its script.
 func StageLaunch(job *wire.StartShare, limit int64) *wire.StartShare {
 	task, script := proto.CloneOf(job.Task), job.Task.Script
-	task.Limit, task.Warning, task.Waits, task.Readiness, task.Service = limit, nil, false, nil, false
+	task.Limit, task.Warning, task.Waits, task.Readiness, task.Service, task.IgnoreExit = limit, nil, false, nil, false, false
 	task.Script = &tuttiv1.Script{
 		Text: script.Prepare, Env: script.Env, Dir: script.Dir, Output: script.Output, Error: script.Error, Patterns: script.Patterns,
 		Append: true, Umask: script.Umask, Limits: script.Limits, Gid: script.Gid, Login: script.Login, Guest: script.Guest, Inputs: script.Inputs,

@@ -45,7 +45,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	}
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
-		row.Unreached = row.Unreached || state.Unreached
+		row.Unreached, row.ExitIgnored = row.Unreached || state.Unreached, state.ExitIgnored
 		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && zeroInGrace(state)
 	}
 	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {

@@ -44,6 +44,21 @@ func TestAScriptsNodeIsReplacedThoughItIsShutDownAtAChangeOfLeader(t *testing.T)
 	}
 }
 
+func TestAnErrorThatIsToBeIgnoredIsStillPutDownToALostNode(t *testing.T) {
+	for ignored, want := range map[bool]wire.Outcome{true: nodeFailure, false: completed} {
+		w, actors := replacing(t)
+		actors[1].at(actors[1].now(), func() { actors[1].stop(nodeFailure, "its node failed", false) })
+		w.pass(time.Second)
+		actors[0].at(actors[0].now(), func() {
+			actors[0].state.ExitIgnored = ignored
+			actors[0].stop(completed, "", false)
+		})
+		if w.pass(time.Minute); w.status(job1).Outcome != want || w.status(job1).ExitedWithZero {
+			t.Errorf("want %v, got %v", want, w.status(job1))
+		}
+	}
+}
+
 // replacing has a job that replaces nodes running on two of three.
 func replacing(t *testing.T) (*world, []*actor) {
 	w, task := newWorld(t, newCluster(3, 1, 1)), scriptFor(time.Hour)

@@ -64,6 +64,8 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	}
 	if row.Scripted && own.GetOutcome() == wire.Outcome_OUTCOME_FAILED {
 		losses = append(losses, jobspec.Explains(own.At, r.Status), r.cut())
+	} else if row.ExitIgnored && own != nil { // Only an error of its own is ignored.
+		losses = append(losses, jobspec.Explains(own.At, r.Status))
 	}
 	var killed *wire.End
 	if row.KilledAt != 0 {
@@ -152,7 +154,7 @@ func (r *Run) exitedWithZero() bool {
 	if row.ZeroInGrace {
 		return true
 	}
-	if !row.Scripted || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+	if !row.Scripted || row.ExitIgnored || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
 		return false
 	}
 	return row.TasksLostAt == 0 || row.TasksLostAt > row.Own.At-row.HeldUp+int64(jobspec.Simultaneous)

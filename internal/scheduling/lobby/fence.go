@@ -3,6 +3,7 @@ package lobby
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A backup cannot say where its jobs ran after it was taken. So none of a cluster's scripts starts, and none has ended for its
@@ -116,10 +118,13 @@ func (l *Lobby) BehindFence(id uint64) string {
 // fencesEnd reports whether a job or array that is no longer live must go on keeping its dependents waiting.
 // It need not if its run had ended by the backup.
 func (l *Lobby) fencesEnd(id uint64) bool {
-	if !l.fence.covers(id) {
+	if !l.HasFence() {
 		return false
 	}
 	job := l.host.Archived(id)
+	if !l.fence.covers(id) {
+		return strings.HasPrefix(job.GetReason(), jobspec.SubmissionLost) // The backup lacks it, but it is as old as the others.
+	}
 	if job.GetStart() != 0 && int64(core.TimeOf(job.Recorded)) < l.fence.row.Since {
 		return false
 	}

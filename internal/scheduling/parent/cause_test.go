@@ -483,3 +483,18 @@ func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestEitherOfTwoCloseFailuresHasAWorkflowTriedAgain(t *testing.T) {
+	for later, want := range map[float64]tuttiv1.State{0.1: tuttiv1.State_STATE_WAITING, 1: tuttiv1.State_STATE_FAILED} {
+		r := scriptsGoing(t, false)
+		r.live[r.job().Summary.Id].spec.RetryOn = []int32{75}
+		first, second := stopped(a, failed, 110, 0), stopped(b, failed, 110+later, 0)
+		first.Pieces[0].ExitCode, second.Pieces[0].ExitCode = 1, 75
+		r.until(112)
+		r.report(a, first)
+		r.report(b, second)
+		if got := r.job().Summary; got.State != want {
+			t.Errorf("with the listed code %v s later, it is %v", later, got)
+		}
+	}
+}

@@ -11,6 +11,14 @@ import (
 // One whose work has exited with 0 is not repeated for a service's failure.
 func (r *runner) retry(w *workflow, attempt uint32, runs []*wire.RunStatus, v verdict) bool {
 	failed := v.outcome == wire.Outcome_OUTCOME_FAILED || v.doubt != "" || v.run.GetDetail() == jobspec.FailedInACut
-	return failed && !every(r.resultsOf(w, runs), jobspec.ExitedWithZero) && !slices.ContainsFunc(runs, jobspec.CancelledThere) &&
-		r.lobby.Retry(w.id, w.spec, attempt, v.run.GetExitCode())
+	if !failed || every(r.resultsOf(w, runs), jobspec.ExitedWithZero) || slices.ContainsFunc(runs, jobspec.CancelledThere) {
+		return false
+	}
+	// Nobody can tell which of two close failures caused the other, so either's code counts.
+	mayBeFirst := func(run *wire.RunStatus) bool {
+		return run == v.run || run.GetOutcome() == wire.Outcome_OUTCOME_FAILED && jobspec.Stopped(run).Sub(jobspec.Stopped(v.run)) <= jobspec.Simultaneous
+	}
+	return slices.ContainsFunc(slices.Concat([]*wire.RunStatus{v.run}, runs), func(run *wire.RunStatus) bool {
+		return mayBeFirst(run) && r.lobby.Retry(w.id, w.spec, attempt, run.GetExitCode())
+	})
 }

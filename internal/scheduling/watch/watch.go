@@ -252,7 +252,7 @@ func (w *Watchdog) Exited(code int32) {
 		return
 	}
 	if w.ignoresExit() {
-		code = 0
+		code, w.state.ExitIgnored = 0, code != 0
 	}
 	if w.exitedUnready(code) {
 		return

@@ -29,7 +29,7 @@ func Main(args []string) error {
 		return cgroup(args[1]).join()
 	}
 	if len(args) == 2 && args[0] == stopWord {
-		return stopAll(args[1], nil, &wire.ShareState{})
+		return stopAll(args[1], nil, &wire.ShareState{}, wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
 	// The kernel ties a child to the thread, not the process, that it is to die with.
 	runtime.LockOSThread()

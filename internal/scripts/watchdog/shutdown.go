@@ -14,6 +14,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -107,11 +108,16 @@ func StopAll(dir string) error { return StopAllBut(dir, nil) }
 
 // StopAllBut is StopAll, but spares the scripts that have some names in dir.
 func StopAllBut(dir string, spared []string) error {
-	return stopAll(dir, spared, &wire.ShareState{Downed: true})
+	return stopAll(dir, spared, &wire.ShareState{Downed: true}, wire.Outcome_OUTCOME_NODE_FAILURE)
+}
+
+// StopAllWithGrace is StopAll as for a requeue: each script has its job's grace, and services are stopped last.
+func StopAllWithGrace(dir string) error {
+	return stopAll(dir, nil, &wire.ShareState{Downed: true}, wire.Outcome_OUTCOME_REQUEUED)
 }
 
 // stopAll leaves a note of the stop with each script.
-func stopAll(dir string, spared []string, note *wire.ShareState) error {
+func stopAll(dir string, spared []string, note *wire.ShareState, outcome wire.Outcome) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -123,15 +129,19 @@ func stopAll(dir string, spared []string, note *wire.ShareState) error {
 	left := slices.DeleteFunc(slices.Clone(s.adopted), func(order *wire.StartShare) bool {
 		return slices.Contains(spared, filepath.Base(string(s.handles[order.Share].folder)))
 	})
+	var grace time.Duration
 	for _, order := range left {
 		w := s.handles[order.Share]
 		if state := w.read().State; state.Phase != wire.ShareState_PHASE_ENDED || state.Outcome == wire.Outcome_OUTCOME_COMPLETED {
 			_ = w.folder.write(stoppedFile, note, true) // Without it, the job uses up a try.
 			defer w.folder.awaitClerk(Now().Add(core.KillGrace))
 		}
-		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+		if jobspec.Foreseen(outcome) {
+			grace = max(grace, time.Duration(order.Task.GetGrace()))
+		}
+		s.Kill(&wire.KillShare{Share: order.Share, Outcome: outcome, Deferred: jobspec.Foreseen(outcome)})
 	}
-	timeout := time.After(3 * core.KillGrace)
+	timeout := time.After(3*core.KillGrace + grace)
 	for len(left) > 0 {
 		select {
 		case <-timeout:

@@ -18,7 +18,7 @@ func (d *daemon) keepProgress(ctx context.Context, a *agent.Agent) {
 	kept, latest := &wire.Progress{}, make(chan *wire.Progress, 1)
 	text, _ := os.ReadFile(path)
 	if numbers, ok := strings.CutPrefix(string(text), owner); ok {
-		_, _ = fmt.Sscan(numbers, &kept.Own, &kept.Parents)
+		_, _ = fmt.Sscan(numbers, &kept.Own, &kept.Parents, &kept.Ordered)
 	}
 	a.KeepProgress(kept, func(p *wire.Progress) {
 		select {
@@ -33,7 +33,7 @@ func (d *daemon) keepProgress(ctx context.Context, a *agent.Agent) {
 			case <-ctx.Done():
 				return
 			case p := <-latest:
-				_ = os.WriteFile(path, fmt.Appendln([]byte(owner), p.Own, p.Parents), 0o600)
+				_ = os.WriteFile(path, fmt.Appendln([]byte(owner), p.Own, p.Parents, p.Ordered), 0o600)
 			}
 		}
 	}()

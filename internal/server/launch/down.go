@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tutti/internal/contract/pki"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/upkeep/admin"
@@ -72,7 +74,7 @@ func Down(f folder.Folder) (int, error) {
 }
 
 // EnsureStopped refuses a site that has a process in this folder, or a replica that
-// answers from anywhere. It ends any scripts that have outlived the folder's agents.
+// answers from anywhere. It ends, with their grace, any scripts that have outlived the folder's agents.
 func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authority) error {
 	caller, err := admin.For(authority)
 	if err != nil {
@@ -90,6 +92,15 @@ func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authorit
 		if pid, err := p.SettledHolder(); pid != 0 || err != nil {
 			return cmp.Or(err, fmt.Errorf("%s is running: stop all of the site first, with `tutti down`", p.Name()))
 		}
+	}
+	var stops errgroup.Group
+	for _, p := range processes {
+		if p.IsAgent() {
+			stops.Go(func() error { return watchdog.StopAllWithGrace(p.Data()) })
+		}
+	}
+	if err := stops.Wait(); err != nil {
+		return err
 	}
 	_, err = Down(f)
 	return err
