@@ -114,7 +114,7 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 				p.spares = planner.SparesFor(p.want)
 			}
 			if b.preparer.times.waits(p.piece) {
-				p.spares = min(p.spares, planner.KeptSparesFor(p.want))
+				p.spares = min(p.spares, b.preparer.keptSpares(p.want))
 			}
 		}
 		p.chargedBefore, p.stageSpent = core.Time(h.Row.StageInsCharged[i]), time.Duration(h.Row.StageInsSpent[i])

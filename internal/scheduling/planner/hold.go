@@ -86,7 +86,7 @@ func (p *Planner) spareOf(h *Hold, c *Claim) []Span {
 	if c.GetNoSpare() {
 		return nil
 	}
-	return append(p.spareFor(h.SpanOf(c), c), h.keptClear(c)...)
+	return append(p.spareFor(h.Row.Part.Job, h.SpanOf(c).From, c), h.keptClear(c)...)
 }
 
 // Claims returns those that there are, with the committed one first.
@@ -276,14 +276,13 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim
 	way = putBack(lower, fits, lines...)
 	claim = m.allowIn(&Claim{Start: start, Take: takeFrom(needs, free())})
 	// Where no node is left for a spare, it is kept all the same, in case one comes free.
-	span := Span{From: from, Until: until}
-	claim.NoSpare = view != nil && p.hasSpare(lines[0], span, claim) && !p.hasSpare(view, span, claim)
+	claim.NoSpare = view != nil && p.hasSpare(lines[0], from, claim) && !p.hasSpare(view, from, claim)
 	return claim, way
 }
 
 // hasSpare reports whether a line has room for the spare of a hold, beside the hold itself.
-func (p *Planner) hasSpare(line *plan.Timeline, held Span, c *Claim) bool {
-	for _, spare := range p.spareFor(held, c) {
+func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
+	for _, spare := range p.spareFor(0, from, c) {
 		for lot, free := range line.Free(spare.From, spare.Until, nil) {
 			if spare.Take[lot] > 0 && free < c.Take[lot]+spare.Take[lot] {
 				return false

@@ -103,14 +103,6 @@ func SparesFor(nodes int32) int32 {
 	return int32(math.Ceil(sick+4*math.Sqrt(sick))) + 1
 }
 
-// nodesPerKeptSpare bounds the spares whose epilogs must wait, and which so stay idle for the whole run.
-const nodesPerKeptSpare = 32
-
-// KeptSparesFor is SparesFor where spares are kept until the run's end. It is at least one.
-func KeptSparesFor(nodes int32) int32 {
-	return min(SparesFor(nodes), (nodes+nodesPerKeptSpare-1)/nodesPerKeptSpare)
-}
-
 // allowIn writes margins into a claim.
 func (m Margins) allowIn(c *Claim) *Claim {
 	c.Lead, c.Tail, c.Prolog = int64(m.Lead), int64(m.Tail), m.Prolog > 0

@@ -51,9 +51,8 @@ const (
 	spareEach = 256
 )
 
-// spareFor returns the spares of a claim that has some span. One whose nodes have prologs has more.
-// Those that have had a prolog, and whose epilog must wait for the job's end, stay for all of that span.
-func (p *Planner) spareFor(held Span, c *Claim) []Span {
+// spareFor returns the spares of a claim whose span begins at a time. One whose nodes have prologs has more.
+func (p *Planner) spareFor(job uint64, from int64, c *Claim) []Span {
 	nodes := Total(c.GetTake())
 	spares := 1 + nodes/spareEach
 	if c.GetProlog() {
@@ -65,17 +64,11 @@ func (p *Planner) spareFor(held Span, c *Claim) []Span {
 	if take[most] = spares; nodes >= spareFrom && p.cluster.HasSlices() {
 		take[most] = max(spares, int32(p.cluster.Classes[slices.Index(p.lots.ByClass(take), spares)].Slices))
 	}
-	until := held.From + c.Lead + int64(core.ArmAhead+core.StartWindow)
+	until := from + c.Lead + int64(core.ArmAhead+core.StartWindow)
 	if c.Prolog {
 		until += min(c.Tail, int64(p.LongestTail())) // Spares have epilogs, but no grace.
 	}
-	spans := []Span{{held.Job, held.From, until, take}}
-	if class := slices.Index(p.lots.ByClass(take), take[most]); c.Prolog && p.margins != nil && p.margins[class].Waits && until < held.Until {
-		kept := make([]int32, len(take))
-		kept[most] = KeptSparesFor(nodes)
-		spans = append(spans, Span{held.Job, until, held.Until, kept})
-	}
-	return spans
+	return []Span{{job, from, until, take}}
 }
 
 // within reports whether some nodes of each lot are among the free ones.

@@ -406,7 +406,7 @@ func (p *Planner) chooseInRoom(pt *part, start int64) *Claim {
 			free = slices.Clone(pt.inRoom[0].Take) // Older tenants may have reserved the other kinds.
 		}
 		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), free); claim.Take != nil {
-			claim.NoSpare = !p.hasSpare(line, Span{From: from, Until: span.Until}, claim)
+			claim.NoSpare = !p.hasSpare(line, from, claim)
 			return claim
 		}
 	}
