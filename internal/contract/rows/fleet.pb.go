@@ -138,6 +138,8 @@ type FleetRun struct {
 	HeldUp    int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	Whole     bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
 	Unreached bool  `protobuf:"varint,108,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// ExitIgnored is as in the state of the script's share.
+	ExitIgnored bool `protobuf:"varint,7400,opt,name=exit_ignored,json=exitIgnored,proto3" json:"exit_ignored,omitempty"`
 	// ExpiredAt is when a share that stood by first stopped tasks at its limit.
 	ExpiredAt int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
 	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
@@ -461,6 +463,13 @@ func (x *FleetRun) GetWhole() bool {
 func (x *FleetRun) GetUnreached() bool {
 	if x != nil {
 		return x.Unreached
+	}
+	return false
+}
+
+func (x *FleetRun) GetExitIgnored() bool {
+	if x != nil {
+		return x.ExitIgnored
 	}
 	return false
 }
@@ -1825,7 +1834,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xc3\x0f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xe7\x0f\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1867,7 +1876,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"lead_agent\x18a \x01(\x05R\tleadAgent\x12\x17\n" +
 	"\aheld_up\x18b \x01(\x03R\x06heldUp\x12\x14\n" +
 	"\x05whole\x18c \x01(\bR\x05whole\x12\x1c\n" +
-	"\tunreached\x18l \x01(\bR\tunreached\x12\x1d\n" +
+	"\tunreached\x18l \x01(\bR\tunreached\x12\"\n" +
+	"\fexit_ignored\x18\xe89 \x01(\bR\vexitIgnored\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +

@@ -3533,6 +3533,8 @@ type ShareState struct {
 	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// Unreached says that some other node of its script gave it or a third no word at all as that exited, not even a refusal.
 	Unreached bool `protobuf:"varint,100,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// ExitIgnored says that the script exited with an error, which its owner has had reported as 0.
+	ExitIgnored bool `protobuf:"varint,7400,opt,name=exit_ignored,json=exitIgnored,proto3" json:"exit_ignored,omitempty"`
 	// CutFrom lists the other pieces whose machines it could reach as its script started, and not as that failed.
 	CutFrom []int32 `protobuf:"varint,1100,rep,packed,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`
 	// Downed says that it was stopped by `tutti down`, and not by its machine's service manager.
@@ -3834,6 +3836,13 @@ func (x *ShareState) GetUnreached() bool {
 	return false
 }
 
+func (x *ShareState) GetExitIgnored() bool {
+	if x != nil {
+		return x.ExitIgnored
+	}
+	return false
+}
+
 func (x *ShareState) GetCutFrom() []int32 {
 	if x != nil {
 		return x.CutFrom
@@ -3981,9 +3990,11 @@ func (x *Shed) GetFrozenFor() int64 {
 
 // Progress is that of a cluster's scheduler and of the parent, as in a JobNews. An agent keeps it for its later greetings.
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Own           uint64                 `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
-	Parents       uint64                 `protobuf:"varint,2,opt,name=parents,proto3" json:"parents,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Own     uint64                 `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
+	Parents uint64                 `protobuf:"varint,2,opt,name=parents,proto3" json:"parents,omitempty"`
+	// Ordered is the agent's own: when it was last told of progress, or to start a share, on its clock.
+	Ordered       int64 `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4028,6 +4039,13 @@ func (x *Progress) GetOwn() uint64 {
 func (x *Progress) GetParents() uint64 {
 	if x != nil {
 		return x.Parents
+	}
+	return 0
+}
+
+func (x *Progress) GetOrdered() int64 {
+	if x != nil {
+		return x.Ordered
 	}
 	return 0
 }
@@ -4363,7 +4381,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xb0\v\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xd4\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4402,7 +4420,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
 	"\binferred\x18c \x01(\bR\binferred\x12\x1c\n" +
-	"\tunreached\x18d \x01(\bR\tunreached\x12\x1a\n" +
+	"\tunreached\x18d \x01(\bR\tunreached\x12\"\n" +
+	"\fexit_ignored\x18\xe89 \x01(\bR\vexitIgnored\x12\x1a\n" +
 	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12\x16\n" +
 	"\x06downed\x18e \x01(\bR\x06downed\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
@@ -4426,10 +4445,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor\"6\n" +
+	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor\"P\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x04R\x03own\x12\x18\n" +
-	"\aparents\x18\x02 \x01(\x04R\aparents*\xc7\x01\n" +
+	"\aparents\x18\x02 \x01(\x04R\aparents\x12\x18\n" +
+	"\aordered\x18\x03 \x01(\x03R\aordered*\xc7\x01\n" +
 	"\bNodeStep\x12\x19\n" +
 	"\x15NODE_STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10NODE_STEP_PROLOG\x10\x01\x12\x16\n" +
