@@ -117,9 +117,7 @@ func TestAHoldOfSlicesKeepsItsStartWhenAMachineFails(t *testing.T) {
 
 func TestSpareSlicesLieOnOtherMachinesAndComeFreeAtTheStart(t *testing.T) {
 	s := slicedStage(t, sim.Options{})
-	programs := prolog("a[1-4]-slice[1-4]", 1, 3)
-	programs.Epilog = []float64{1, 1}
-	s.send(0, programs)
+	s.send(0, prolog("a[1-4]-slice[1-4]", 1, 3)) // A spare that owed an epilog would stay.
 	s.send(1, job("w", "wendy", 2000, inSlices("a", 1), inSlices("a", 1), on("b", 1)))
 	s.send(minute, job("rest", "jo", 10, inSlices("a", 14)))
 	s.finish(hour).wantStart("rest", minute, 2*minute)
