@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -131,18 +130,26 @@ func TestAScriptThatExitsWithZeroInARestoresGraceIsHeldThoughItWasReleased(t *te
 	}
 }
 
-func TestKnownReleasingAllThatARestoreHoldsStartsARevokedUsersJobs(t *testing.T) {
+func TestReleasingAllThatARestoreHoldsLeavesOutARevokedUsersJobs(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	spec := &tuttiv1.JobSpec{User: "ann", Limit: 60, Begin: float64(time.Now().Add(time.Hour).Unix()), Pieces: []*tuttiv1.Piece{{Cluster: "ash", Nodes: 1}}}
-	id := s.submit(spec).Id
+	held := map[uint64]bool{}
+	for _, user := range []string{"ann", "bob"} {
+		for pieces := 1; pieces <= 2; pieces++ {
+			spec := &tuttiv1.JobSpec{User: user, Limit: 60, Begin: float64(time.Now().Add(time.Hour).Unix())}
+			for range pieces {
+				spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: "ash", Nodes: 1})
+			}
+			held[s.submit(spec).Id] = user == "ann"
+		}
+	}
+	sh.run(0, "revoke", "--unlisted", "--keep-jobs", "bob")
 	sh.run(0, "backup", "site.zip")
-	sh.run(0, "credential", "ann", "--out", "ann.pem")
-	sh.run(0, "revoke", "ann")
+	sh.run(0, "revoke", "--unlisted", "ann")
 	sh.restoreWhole()
 	sh.run(0, "release", "--restored")
-	var wrong error
-	if job := s.await(id, "word of it", func(*tuttiv1.Job) bool { return true }); !jobspec.Held(job.Summary.Cause) {
-		wrong = fmt.Errorf("it is no longer held: %v", job.Summary)
+	for id, want := range held {
+		if job := s.await(id, "word of it", func(*tuttiv1.Job) bool { return true }); jobspec.Held(job.Summary.Cause) != want {
+			t.Errorf("it is %v", job.Summary)
+		}
 	}
-	knownbug.Expect(t, "T50-7", wrong)
 }

@@ -8,6 +8,7 @@ Each row below was fixed by one rule, and has a test that fails without it. The 
 | S1 | A script's own exit after `restart-piece` became a loss only if it was *heard* past the limit. Word that came 60 ms earlier began a restart that had no time | The exit is saved. If the restart has not begun by the limit, that exit makes the attempt a loss, whenever it was heard | `TestAnExitIsNoTimeoutThoughItIsHeardBeforeTheLimitIfTheRestartNeverBegins` |
 | S2 | A stage-in is charged for at most its limit, but each leader counted that limit afresh. So a node that staged in again under a new leader was charged twice: 263 node-seconds in the test, for 243 | The part of the limit that has been charged is saved with the charge | `TestAllLeadersTogetherChargeAStageInForAtMostItsLimit` |
 | T50-12 | The plan leaves out a node whose epilog is overdue, as it does a failed one, and the reason knew only the plan | A job that would fit with those nodes is told that it waits for them | `TestAJobThatWaitsForNodesWhichOweTheirEpilogsIsToldSo` |
+| T50-7 | `tutti revoke` holds a user's jobs in the log, which a restore takes back. The revocation itself survives | A restore compares the backup's revocations with the site's, and sets apart the jobs of whoever has been revoked since. It cannot see `--keep-jobs`, so it holds those too | `TestReleasingAllThatARestoreHoldsLeavesOutARevokedUsersJobs` |
 
 Our first test of D54-2 passed without the fix. With a short `prepare_limit` the partner's lead begins so late that the epilogs are over by then.
 

@@ -156,6 +156,20 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 	return r.Merge(others.All)
 }
 
+// UsersSince returns the users who have been revoked since Encode returned an earlier list.
+func (r *Revocations) UsersSince(earlier []byte) (map[string]bool, error) {
+	was, users := newRevocations(r.authority), map[string]bool{}
+	if _, err := was.MergeEncoded(earlier); err != nil {
+		return nil, err
+	}
+	for _, each := range r.All() {
+		if each.User != "" && each.Generation > was.generation(holderOf(each)) {
+			users[each.User] = true
+		}
+	}
+	return users, nil
+}
+
 // A revocation raises the high half of a generation, and a replacement the low half. So a revocation
 // outranks every replacement since the last, whichever copy of the authority issued it, and by whatever clock.
 const halfBits = 32

@@ -29,6 +29,15 @@ type Restoration struct {
 	Alone bool
 	// MachinesAreOff is an admin's word that nothing from before the restore is running.
 	MachinesAreOff bool
+	// Revoked has the users whose credentials have been revoked since the backup.
+	Revoked map[string]bool
+}
+
+// SetApartIfRevoked follows Ticket. The backup lacks the hold that the revocation put on such a user's jobs, which may be a thief's.
+func (r Restoration) SetApartIfRevoked(t *rows.Ticket, spec *tuttiv1.JobSpec) {
+	if r.Revoked[spec.GetUser()] || r.Revoked[spec.GetSubmittedBy()] {
+		SetApart(t, "the credential of its owner or submitter has been revoked since the backup that was restored")
+	}
 }
 
 // Ticket returns what an unfinished job's ticket, which may be nil, becomes. The attempt is its next, unless it has begun.

@@ -42,6 +42,8 @@ type Backup struct {
 	underway map[uint64]bool
 	// ended is a lobby.Restoration's.
 	ended map[uint64]bool
+	// revoked is the site's present list, once Admit has seen it.
+	revoked *pki.Revocations
 	// was is the site as it was, and nodeTimeout that site's, once Site has read it.
 	was         *site.Site
 	nodeTimeout time.Duration
@@ -181,6 +183,7 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 			"put in later ones, or move both away to take the backup's")
 	}
 	s.Succeed(was)
+	b.revoked = authority.Revoked
 	_, err = authority.Revoked.MergeEncoded(b.Revocations)
 	return err
 }
@@ -201,6 +204,12 @@ func (b *Backup) Seed(config replica.Config) error {
 		restore = takingDrains(drains, charging(arrears, restore))
 	}
 	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone, MachinesAreOff: b.MachinesAreOff}
+	if b.revoked != nil {
+		var err error
+		if restoration.Revoked, err = b.revoked.UsersSince(b.Revocations); err != nil {
+			return err
+		}
+	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
