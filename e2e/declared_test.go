@@ -2,9 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // failsOnce exits with 75 in its first run.
@@ -53,4 +58,23 @@ func TestAGuestsExitMeansWhatItsOwnerHasSaid(t *testing.T) {
 	home.await(id, "the service's end", farPieceHasEnded)
 	home.touch("done")
 	home.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestKnownAnIgnoredExitHidesAServiceThatCouldNotBegin(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, awaitFile("done"), "true")
+	model, db := spec.Pieces[0], spec.Pieces[1]
+	model.Name, db.Needs, db.Service, db.ServiceExit = "model", []string{"model"}, true, tuttiv1.ServiceExit_SERVICE_EXIT_IGNORE
+	shell := filepath.Join(s.work, "shell")
+	check(t, os.Symlink("/bin/sh", shell))
+	model.Script.Ready, db.Script.Text = "test ! -e shell", "#!"+shell+"\n"
+	id := s.running(spec).Summary.Id
+	check(t, os.Remove(shell))
+	s.await(id, "the service's end", func(job *tuttiv1.Job) bool { return len(job.Runs) > 1 && job.Runs[1].Ended != 0 })
+	s.touch("done")
+	var wrong error
+	if job := s.await(id, "its end", func(job *tuttiv1.Job) bool { return jobspec.Finished(job.Summary.State) }); job.Summary.State != tuttiv1.State_STATE_FAILED {
+		wrong = fmt.Errorf("its service never ran, and it is %v", job.Summary.State)
+	}
+	knownbug.Expect(t, "T52-10", wrong)
 }

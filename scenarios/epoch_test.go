@@ -11,7 +11,9 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -335,4 +337,43 @@ func TestNoDependentStartsBesideAStageInThatARestoredHomeHasLostAtAPartner(t *te
 			}
 		})
 	}
+}
+
+// Its cluster's leader changes while the restored parent is stopping it.
+func TestAWorkflowWhoseStateIsUnknownStillShowsThatARestoreHoldsIt(t *testing.T) {
+	s := machines(t)
+	s.send(1, saving("w", hour, on("a", 1), on("b", 1)))
+	s.restore(parent, 30, 40, 45)
+	s.send(48, fault(trace.Kill, "a", trace.Leader, 1))
+	var wrong error
+	for at := 47.0; at < 64; at++ {
+		s.RunUntil(at)
+		shown := s.get("w").Summary
+		if shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE {
+			t.Fatalf("at %v it is %v", at, shown)
+		}
+		if at > 54 && shown.State == unknown {
+			wrong = fmt.Errorf("all of its machines are in touch, and it says %q", shown.Reason)
+		}
+	}
+	knownbug.Expect(t, "T52-9", wrong)
+}
+
+func TestKnownAWorkflowThatIsCancelledWhileItsHostIsRestoredIsChargedTooLittle(t *testing.T) {
+	t.Parallel()
+	s := stageAnd(t, twoSites)
+	s.send(10, job("w", "ann", hour, on("a", 1), on("b", 2)))
+	s.At(5, func() { s.BackUp(south, func(b *sim.Backup) { s.At(40, func() { s.Restore(b, 40) }) }) })
+	s.RunUntil(45)
+	ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("w")})
+	s.RunUntil(90)
+	if _, err := sim.Ask[*tuttiv1.PartnersResponse](s.Sim, south, &tuttiv1.PartnersRequest{Name: "north", Change: &tuttiv1.PartnersRequest_Resume{Resume: true}}); err != nil {
+		t.Fatal(err)
+	}
+	s.RunUntil(10 * minute)
+	charged, used := s.get("w").Summary.NodeSeconds, 0.0
+	for _, run := range s.played().Runs {
+		used += float64(len(expandList(t, run.Nodes))) * (endOf(run) - run.Start)
+	}
+	knownbug.Expect(t, "R1", errorIf(charged < used-10, "it is charged %.0f node-seconds of %.0f", charged, used))
 }

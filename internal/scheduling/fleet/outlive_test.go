@@ -59,6 +59,27 @@ func TestAnErrorThatIsToBeIgnoredIsStillPutDownToALostNode(t *testing.T) {
 	}
 }
 
+func TestAJobThatIsTriedAgainAvoidsTheMachineOnWhichItFailed(t *testing.T) {
+	w, seen := newWorld(t, newCluster(3, 1, 1)), map[string]bool{}
+	actors := withActors(w)
+	for attempt := range uint32(3) {
+		id := RunID{Job: job1.Job, Attempt: attempt + 1}
+		w.launch(id, scriptFor(time.Hour), 1)
+		w.pass(time.Second)
+		for _, a := range actors {
+			if a.order.GetAttempt() == id.Attempt {
+				a.at(a.now(), func() { a.stop(failed, "", false) })
+			}
+		}
+		w.pass(time.Minute)
+		w.wantEnded(id, failed)
+		seen[w.status(id).Nodes] = true
+	}
+	if len(seen) != 3 {
+		t.Errorf("its three attempts had only %v", seen)
+	}
+}
+
 // replacing has a job that replaces nodes running on two of three.
 func replacing(t *testing.T) (*world, []*actor) {
 	w, task := newWorld(t, newCluster(3, 1, 1)), scriptFor(time.Hour)

@@ -52,7 +52,9 @@ func (f *Fleet) followStreak(s *share, end *wire.ShareState) {
 	if !s.runsScript() || !end.Ran || end.Killed || end.OutOfMemory {
 		return
 	}
-	f.followStrain(s, end)
+	if f.followStrain(s, end); end.Outcome == wire.Outcome_OUTCOME_FAILED {
+		f.noteMisfire(s) // The machine may lack something, so a retry takes another if it can.
+	}
 	all, p, now := &f.unfit.streaks, s.agent, f.env.Now()
 	all.note(s.run.row.Task.User, sighting{p, now}, end)
 	users, length := all.against(p, now)

@@ -41,7 +41,10 @@ func JoinSilences(a, b *tuttiv1.Silence) *tuttiv1.Silence {
 
 // ShowUnknown changes the summary of a job that has been given nodes to say that some are silent.
 func ShowUnknown(s *tuttiv1.Summary, silence *tuttiv1.Silence) {
-	s.State, s.Cause, s.Silence = tuttiv1.State_STATE_UNKNOWN, tuttiv1.Cause_CAUSE_UNAVAILABLE, silence
+	s.State, s.Silence = tuttiv1.State_STATE_UNKNOWN, silence
+	if s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE { // That hold is certain, and `release --restored` must find it.
+		s.Cause = tuttiv1.Cause_CAUSE_UNAVAILABLE
+	}
 	s.Reason = "no word from " + named(silence.Nodes) + " since " + clockTime(core.TimeOf(silence.Since))
 }
 
