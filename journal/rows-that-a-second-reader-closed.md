@@ -40,6 +40,8 @@ These keep their expected failures, and stay in the README.
 | F129 | The program that fails is an old release. |
 | 5008 behind a running job | That job's limit, the prolog or the start must give. |
 
+E16 and E28 have since moved to [the manual's limits](../docs/known-issues.md), with E27 and E32 below. Each says there what an admin can do.
+
 ## Agreed in part, so still open
 
 | Row | Cannot be fixed | Left to try |
