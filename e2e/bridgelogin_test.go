@@ -89,9 +89,8 @@ func TestBridgeRunsAWorkflowAsAPlainAccountThroughSSH(t *testing.T) {
 	submit.Env = append(submit.Env, "SECRET=leaked")
 	var id uint64
 	must(fmt.Sscan(string(must(submit.Output())(t)), &id))(t)
-	job := s.await(id, "its end", func(job *tuttiv1.Job) bool { return job.Summary.Ended != 0 })
-	s.wantFrom(s.visitor("output", id, "--piece=0"), 0, "games /home/games/run unset ash1 ash2\nfrom birch\n")
-	s.finish(job.Summary.Id, tuttiv1.State_STATE_COMPLETED)
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantFrom(s.visitor("output", id), 0, fmt.Sprintf("games /home/games/run unset ash1 ash2\ntutti-%d-0.out: from birch\n", id))
 	s.nothingLeft()
 
 	others := s.spec(1, time.Minute, "true", "true")
@@ -131,11 +130,15 @@ func TestBridgeOutlastsAnExpiredLogin(t *testing.T) {
 
 	s.atHome(ash, "runs")
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
-	check(t, c.HangUp())
+	expire()
 	s.touchAtHome(ash, "enough")
 	s.touchAtHome(birch, "enough")
-	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	receipts := func() int { return len(must(filepath.Glob(c.Home() + "/.cache/tutti/*-end"))(t)) }
+	s.eventually("a receipt", func() bool { return receipts() == 1 })
 	s.nothingLeft()
+	check(t, c.AllowLogins(true))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.eventually("that to be removed", func() bool { return receipts() == 0 })
 	if runs := s.atHome(ash, "runs"); runs != fmt.Sprint(id) {
 		t.Errorf("it ran as %q", runs)
 	}

@@ -47,6 +47,9 @@ func diedOfSignal(err error) bool {
 
 // fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
 func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
+	if ticket.AddressFile != "" {
+		return writeReceipt(ticket, receipt)
+	}
 	run := func(name string, args ...string) ([]byte, error) {
 		cmd := command(context.Background(), ticket.Commands, name, args...)
 		cmd.Stdin = strings.NewReader(EmptyScript)
@@ -85,6 +88,25 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 		return pilot.Refused
 	}
 	return pilot.NoAnswer
+}
+
+// writeReceipt is for a plain account, whose bridge may never return to cancel a job. It reads the folder of the address file instead.
+func writeReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
+	receipt.Job, _ = strconv.ParseUint(os.Getenv("SLURM_JOB_ID"), 10, 64) // It only names the errand that removes the file.
+	path := filepath.Join(filepath.Dir(ticket.AddressFile), ticket.Name+pilot.ReceiptSuffix)
+	text, err := protojson.Marshal(receipt)
+	if err != nil {
+		return pilot.Refused
+	}
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return pilot.Refused
+	}
+	if _, err = draft.Write(text); errors.Join(err, draft.Close()) != nil || os.Rename(draft.Name(), path) != nil {
+		_ = os.Remove(draft.Name()) // It would only take room.
+		return pilot.Refused
+	}
+	return pilot.Taken // It is on disk, so there is no save to wait for.
 }
 
 // leaveInFolder leaves word of an exit with 0 in the script's working folder too, in case this node is cut off

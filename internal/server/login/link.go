@@ -19,7 +19,7 @@ import (
 
 const (
 	// The pause before another try doubles from firstPause to longestPause, since a centre may ban those who fail often.
-	firstPause, longestPause = time.Second, time.Minute
+	firstPause, longestPause = 4 * time.Second, time.Minute
 	// requestPatience is how long an answer may take, beyond any time that the request itself allows.
 	requestPatience = 30 * time.Second
 	// largestAnswer bounds what a login node can make the bridge read.
@@ -27,16 +27,17 @@ const (
 	dialPatience  = 5 * time.Second
 )
 
-// A Link is a bridge's connection to its login node, and its slurmcli.Login. It connects when it is first used, so a
-// replica that has never led has none. From then on it connects again by itself, since pilots call through it.
+// A Link is a bridge's connection to its login node, and its slurmcli.Login. It connects only when it is used, so of a
+// bridge's replicas only the leader goes on trying a login that fails.
 type Link struct {
 	ctx    context.Context
 	bridge Bridge
 	log    *slog.Logger
-	begin  sync.Once
+	// pause is the next to follow a failure. Only the latest connection's goroutine uses it.
+	pause time.Duration
 
 	mu sync.Mutex
-	// latest is the connection that is up, is being made, or has last failed.
+	// latest is the connection that is up, is being made, or has last failed. It is nil if the next use is to make one.
 	latest *connection
 }
 
@@ -50,34 +51,36 @@ type connection struct {
 
 // NewLink returns one that lasts as long as ctx.
 func NewLink(ctx context.Context, bridge Bridge, log *slog.Logger) *Link {
-	return &Link{ctx: ctx, bridge: bridge, log: log, latest: &connection{made: make(chan struct{})}}
+	return &Link{ctx: ctx, bridge: bridge, log: log, pause: firstPause}
 }
 
-// current waits for a try that has begun, and fails at once between tries.
+// current waits for a try that has begun, and fails at once in the pause after one.
 func (l *Link) current() (*connection, error) {
-	l.begin.Do(func() { go l.keepUp(l.latest) })
 	l.mu.Lock()
+	if l.latest == nil {
+		l.latest = &connection{made: make(chan struct{})}
+		go l.follow(l.latest)
+	}
 	c := l.latest
 	l.mu.Unlock()
 	<-c.made
 	return c, c.failure
 }
 
-func (l *Link) keepUp(c *connection) {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		began := time.Now()
-		if l.use(c); c.failure == nil && time.Since(began) > longestPause {
-			pause = firstPause
-		}
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-time.After(pause):
-		}
-		c = &connection{made: make(chan struct{})}
-		l.mu.Lock()
-		l.latest = c
-		l.mu.Unlock()
+// follow sees a connection through. One that drops is tried again unasked, since pilots may be calling.
+func (l *Link) follow(c *connection) {
+	began := time.Now()
+	if l.use(c); c.failure == nil && time.Since(began) > longestPause {
+		l.pause = firstPause
+	} else {
+		time.Sleep(l.pause)
+		l.pause = min(2*l.pause, longestPause)
+	}
+	l.mu.Lock()
+	l.latest = nil
+	l.mu.Unlock()
+	if c.failure == nil && l.ctx.Err() == nil {
+		_, _ = l.current() // The next use is told of a failure.
 	}
 }
 
@@ -165,6 +168,8 @@ func (l *Link) ask(r request, allowed time.Duration) (answer, error) {
 	said, err := c.ask(r, allowed)
 	if err != nil {
 		err = fmt.Errorf("the connection to %s has dropped", l.name())
+	} else if said.Trouble != "" {
+		err = fmt.Errorf("on %s: %s", l.name(), printable(said.Trouble))
 	}
 	return said, err
 }
@@ -179,4 +184,16 @@ func (l *Link) Account() (*slurmcli.Account, error) {
 func (l *Link) Run(cmd slurmcli.Command) (slurmcli.Result, error) {
 	said, err := l.ask(request{Command: &cmd}, cmd.Timeout)
 	return said.Result, err
+}
+
+// Receipts implements slurmcli.Login.
+func (l *Link) Receipts() (map[string]string, error) {
+	said, err := l.ask(request{Receipts: true}, 0)
+	return said.Receipts, err
+}
+
+// RemoveReceipt implements slurmcli.Login.
+func (l *Link) RemoveReceipt(name string) error {
+	_, err := l.ask(request{Remove: name}, 0)
+	return err
 }

@@ -42,6 +42,9 @@ type request struct {
 	// Hello is the first.
 	Hello   *Bridge
 	Command *slurmcli.Command
+	// Receipts asks for those that pilots have left, and Remove names one.
+	Receipts bool
+	Remove   string
 	// Method is one of bridge.Machine's, and Message its argument.
 	Method  string
 	Message []byte
@@ -52,6 +55,7 @@ type answer struct {
 	Trouble string
 	Account slurmcli.Account
 	Result  slurmcli.Result
+	Receipts map[string]string
 	// Message and Yes are the result of a method.
 	Message []byte
 	Yes     bool

@@ -1,6 +1,7 @@
 package login
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/gob"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/step"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/slurmcli"
@@ -68,10 +70,8 @@ func serve(dir string) error {
 			continue
 		}
 		reply(stream, func(r request) answer {
-			if err := s.open(r.Hello, dir); err != nil {
-				return answer{Trouble: err.Error()}
-			}
-			return answer{Account: s.account}
+			err := s.open(r.Hello, dir)
+			return answer{Account: s.account, Trouble: textOf(err)}
 		})
 	}
 }
@@ -84,10 +84,36 @@ func reply(stream net.Conn, answer func(request) answer) {
 }
 
 func (s *server) answer(r request) answer {
-	if r.Command != nil {
+	dir := filepath.Dir(s.account.AddressFile)
+	switch {
+	case r.Command != nil:
 		return answer{Result: s.slurm.Run(*r.Command)}
+	case r.Receipts:
+		receipts, err := readReceipts(dir, s.slurm.Prefix())
+		return answer{Receipts: receipts, Trouble: textOf(err)}
+	case r.Remove != "":
+		return answer{Trouble: textOf(os.Remove(filepath.Join(dir, r.Remove)))}
 	}
 	return s.actAsMachine(r)
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+func readReceipts(dir, prefix string) (map[string]string, error) {
+	entries, err := os.ReadDir(dir)
+	receipts := map[string]string{}
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, prefix) && strings.HasSuffix(name, pilot.ReceiptSuffix) {
+			text, failure := os.ReadFile(filepath.Join(dir, name))
+			receipts[name], err = string(text), cmp.Or(err, failure)
+		}
+	}
+	return receipts, err
 }
 
 // open says what keeps the login node from serving a bridge.
@@ -101,7 +127,7 @@ func (s *server) open(bridge *Bridge, dir string) (err error) {
 	// A static program cannot ask a directory service itself.
 	name, nameErr := exec.Command("id", "-un").Output()
 	program, programErr := os.Executable()
-	if err := errors.Join(nameErr, programErr, os.MkdirAll(dir, 0o700)); err != nil {
+	if err := errors.Join(nameErr, programErr); err != nil {
 		return err
 	}
 	s.account = slurmcli.Account{
@@ -176,5 +202,9 @@ func (s *server) dial(ctx context.Context, replica int) (net.Conn, error) {
 // publish writes the addresses on a line. The next line is new each time, and shows a reaper that the bridge is connected.
 // If several replicas are, each one's addresses are as good as the others'.
 func (s *server) publish() error {
+	// The user may have emptied their cache.
+	if err := os.MkdirAll(filepath.Dir(s.account.AddressFile), 0o700); err != nil {
+		return err
+	}
 	return folder.WritePrivate(s.account.AddressFile, fmt.Appendf(nil, "%s\n%s\n", strings.Join(s.addresses, " "), rand.Text()))
 }

@@ -26,6 +26,9 @@ const plainConfigLife = 10 * time.Minute
 type Login interface {
 	Account() (*Account, error)
 	Run(Command) (Result, error)
+	// Receipts returns those that pilots have left in files, by the names that they would have as jobs.
+	Receipts() (map[string]string, error)
+	RemoveReceipt(name string) error
 }
 
 // An Account is a plain one, as its login node knows it.
@@ -88,7 +91,14 @@ func (c *Client) scanOwnJobs(known map[bridge.JobID]string, named []string) (*br
 			s.Jobs[i].User = c.owner
 		}
 	}
-	return s, nil
+	// A pilot writes its receipt before its job ends, so they are read last.
+	receipts, err := c.login.Receipts()
+	for _, name := range slices.Sorted(maps.Keys(receipts)) {
+		if receipt := (record{"Comment": receipts[name]}).receipt(c.labelOf(name)); receipt != nil {
+			s.Jobs = append(s.Jobs, bridge.Job{ID: receipt.Job, Label: c.labelOf(name), User: c.owner, Name: name, Count: 1, Receipt: receipt})
+		}
+	}
+	return s, err
 }
 
 // onlyWaits reports whether the bridge has jobs, and all are in the queue. Nothing then rests on the states of nodes.
@@ -139,7 +149,7 @@ func (c *Client) CancelQueued() error {
 	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "SubmitTime", "StartTime", folderField}, "--all", "--states=PD", own)
 	c.markNamesakes(records, nil)
 	for _, r := range records {
-		if label := c.labelOfJob(r); label != "" && !isReceipt(label) {
+		if c.labelOfJob(r) != "" {
 			err = errors.Join(err, c.tell("scontrol", "update", "JobId="+r["JobID"], "Comment="+pilot.LostMark), c.tell("scancel", own, "--name="+r["Name"], r["JobID"]))
 		}
 	}

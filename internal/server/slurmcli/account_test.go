@@ -23,6 +23,10 @@ type cannedLogin struct {
 
 func (*cannedLogin) Account() (*Account, error) { return &Account{Name: "ann42", UID: 42}, nil }
 
+func (*cannedLogin) Receipts() (map[string]string, error) { return nil, nil }
+
+func (*cannedLogin) RemoveReceipt(string) error { return nil }
+
 var formatField = regexp.MustCompile(`([\w-]+):(\|\w+)`)
 
 func (l *cannedLogin) Run(cmd Command) (said Result, _ error) {

@@ -203,6 +203,8 @@ func (c *Client) submit(cmd Command) (uint64, error) {
 func (c *Client) Cancel(j *bridge.Job) error {
 	if isTrigger(j) {
 		return c.clearTriggers(c.pulseCommand(), func(string) bool { return true })
+	} else if c.login != nil && j.Receipt != nil {
+		return c.login.RemoveReceipt(j.Name)
 	}
 	owner, err := c.ownerOf(j)
 	if err != nil {
