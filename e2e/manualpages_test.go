@@ -113,6 +113,10 @@ var readings = map[string]reading{
 	"docs/site-file.md": {notRun: map[string]string{
 		"[policy]": isExcerpt, "[policy.users]": isExcerpt, "[[account]]": isExcerpt, "[[cluster.agent]]": isExcerpt,
 	}},
+	"docs/ssh.md": {notRun: map[string]string{
+		"sudo apt": needsSlurm, "name =": needsSlurm, "tutti up": needsSlurm, "limit =": needsSlurm, "Host ": isExcerpt,
+	}},
+	"docs/slurm-rights.md": {notRun: map[string]string{"sacctmgr": needsSlurm, "tutti ALL": isExcerpt}},
 	"docs/slurm-clusters.md": {notRun: map[string]string{
 		"sudo apt": needsSlurm, "[[cluster]]": needsSlurm, "systemctl": needsSystemd, "tutti submit": needsSlurm,
 	}},

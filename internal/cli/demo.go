@@ -11,7 +11,7 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	var stay, slurm, partners bool
+	var stay, slurm, ssh, partners bool
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See a coupled workflow start on a busy site, with no set-up",
@@ -20,14 +20,16 @@ example on two clusters, and kills the parent's leader on the way. It then audit
 the run and cleans up. It fails if a promise was broken.
 
 With --slurm it starts two small real Slurm clusters instead, and runs the example
-across them. That needs root, and Debian's slurm-wlm and munge. With --partners it starts
-three sites, makes them partners, and runs the example across those.`,
+across them. That needs root, and Debian's slurm-wlm and munge. With --ssh each of
+those also gets a login node, and Tutti uses only a plain account there. That needs
+openssh-server too. With --partners it starts three sites, makes them partners, and
+runs the example across those.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
-			if slurm {
-				return demo.RunOnSlurm(ctx, cmd.OutOrStdout())
+			if slurm || ssh {
+				return demo.RunOnSlurm(ctx, cmd.OutOrStdout(), ssh)
 			} else if partners {
 				return demo.RunWithPartners(ctx, cmd.OutOrStdout())
 			}
@@ -40,7 +42,9 @@ three sites, makes them partners, and runs the example across those.`,
 	}
 	cmd.Flags().BoolVar(&stay, "web", false, "open the live page, and keep the site running until you press Enter")
 	cmd.Flags().BoolVar(&slurm, "slurm", false, "run the example across two real Slurm clusters")
+	cmd.Flags().BoolVar(&ssh, "ssh", false, "do that as a plain account, through ssh")
 	cmd.Flags().BoolVar(&partners, "partners", false, "run the example across three sites")
 	cmd.MarkFlagsMutuallyExclusive("web", "slurm", "partners")
+	cmd.MarkFlagsMutuallyExclusive("web", "ssh", "partners")
 	return cmd
 }

@@ -22,9 +22,14 @@ const (
 	slurmLongest = 5 * time.Minute
 )
 
-// RunOnSlurm starts two real Slurm clusters, and runs the climate example across them.
-func RunOnSlurm(ctx context.Context, out io.Writer) (err error) {
-	if err := slurmlocal.Check(); err != nil {
+// RunOnSlurm starts two real Slurm clusters, and runs the climate example across them. With ssh, each has a login
+// node, on which Tutti has only a plain account.
+func RunOnSlurm(ctx context.Context, out io.Writer, ssh bool) (err error) {
+	check, table, settings := slurmlocal.Check, (*slurmlocal.Cluster).SiteTable, []string(nil)
+	if ssh {
+		check, table, settings = slurmlocal.CheckLogin, (*slurmlocal.Cluster).LoginTable, []string{slurmlocal.LoginNode}
+	}
+	if err := check(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, slurmLongest)
@@ -36,19 +41,25 @@ func RunOnSlurm(ctx context.Context, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 
 	fmt.Fprintf(out, "Starting two Slurm clusters on this machine, each with %d nodes and default settings.\n", slurmNodes)
+	if ssh {
+		fmt.Fprintf(out, "Each has a login node with its own sshd, where Tutti may log in as %s and has no other right.\n", slurmlocal.Researcher)
+	}
 	var clusters []*slurmlocal.Cluster
 	text := "name = \"demo\"\n"
 	for _, name := range []string{"basalt", "corvid"} {
-		c, failure := slurmlocal.Start(ctx, name, slurmNodes)
+		c, failure := slurmlocal.Start(ctx, name, slurmNodes, settings...)
 		if failure != nil {
 			return failure
 		}
 		defer func() { err = errors.Join(err, c.Stop()) }()
-		clusters, text = append(clusters, c), text+"\n"+c.SiteTable()
+		clusters, text = append(clusters, c), text+"\n"+table(c)
 	}
 	s, siteFile := &story{out: out, file: filepath.Join(dir, "climate.toml")}, filepath.Join(dir, "site.toml")
 	if err := errors.Join(os.WriteFile(siteFile, []byte(text), 0o600), os.WriteFile(s.file, examples.Climate, 0o600)); err != nil {
 		return err
+	}
+	if ssh {
+		s.outside = func(piece int, path string) string { return filepath.Join(clusters[piece].Home(), filepath.Base(path)) }
 	}
 	fmt.Fprint(out, "Starting a bridge in front of each, from this site file:\n")
 	s.quote(text)
@@ -77,6 +88,9 @@ func (s *story) playOnSlurm(ctx context.Context, c *client.Client, clusters []*s
 	}
 	for _, piece := range spec.Pieces {
 		piece.Nodes, piece.Gpus = slurmNodes/2, 0
+		if c.OverSSH(piece.Cluster) {
+			piece.Script.Dir, piece.Script.Env = "", nil // It runs in the account's home, with the program that Tutti has brought.
+		}
 	}
 	summary, err := c.Submit(ctx, spec)
 	if err != nil {

@@ -38,6 +38,8 @@ type story struct {
 	start, told float64
 	// toldThen has the events of that very time.
 	toldThen []string
+	// outside, if it is set, gives this machine's path for a piece's file.
+	outside func(piece int, path string) string
 }
 
 func (s *story) play(ctx context.Context, g *bench.Guest) error {
@@ -158,7 +160,11 @@ func (s *story) showRuns(job *tuttiv1.Job) error {
 		piece := job.Spec.Pieces[i]
 		fmt.Fprintf(s.out, "Piece %d started on %d nodes of %s at %s (T%+.3f s), and wrote:\n",
 			i, piece.Nodes, piece.Cluster, clock(run.Started), run.Started-s.start)
-		output, err := os.ReadFile(run.Output)
+		path := run.Output
+		if s.outside != nil {
+			path = s.outside(i, path)
+		}
+		output, err := os.ReadFile(path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", job.Summary.Reason, err)
 		}

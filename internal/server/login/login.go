@@ -52,9 +52,9 @@ type request struct {
 
 // An answer is all that comes back.
 type answer struct {
-	Trouble string
-	Account slurmcli.Account
-	Result  slurmcli.Result
+	Trouble  string
+	Account  slurmcli.Account
+	Result   slurmcli.Result
 	Receipts map[string]string
 	// Message and Yes are the result of a method.
 	Message []byte

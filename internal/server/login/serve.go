@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -145,6 +146,9 @@ func (s *server) open(bridge *Bridge, dir string) (err error) {
 	}
 	go func() {
 		for range time.Tick(publishPeriod) {
+			if _, err := os.Stat(program); errors.Is(err, fs.ErrNotExist) {
+				s.session.Close() // The user has emptied their cache. The next connection brings the program again.
+			}
 			_ = s.publish() // If the disk has filled up, the last one stands.
 		}
 	}()
@@ -202,7 +206,6 @@ func (s *server) dial(ctx context.Context, replica int) (net.Conn, error) {
 // publish writes the addresses on a line. The next line is new each time, and shows a reaper that the bridge is connected.
 // If several replicas are, each one's addresses are as good as the others'.
 func (s *server) publish() error {
-	// The user may have emptied their cache.
 	if err := os.MkdirAll(filepath.Dir(s.account.AddressFile), 0o700); err != nil {
 		return err
 	}
