@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // failsOnce exits with 75 in its first run.
@@ -60,9 +58,9 @@ func TestAGuestsExitMeansWhatItsOwnerHasSaid(t *testing.T) {
 	home.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestKnownAnIgnoredExitHidesAServiceThatCouldNotBegin(t *testing.T) {
+func TestAnIgnoredExitHidesNoServiceThatCouldNotBegin(t *testing.T) {
 	s := newSite(t)
-	spec := s.spec(1, time.Hour, awaitFile("done"), "true")
+	spec := s.spec(1, time.Minute, "sleep 999", "true")
 	model, db := spec.Pieces[0], spec.Pieces[1]
 	model.Name, db.Needs, db.Service, db.ServiceExit = "model", []string{"model"}, true, tuttiv1.ServiceExit_SERVICE_EXIT_IGNORE
 	shell := filepath.Join(s.work, "shell")
@@ -70,11 +68,5 @@ func TestKnownAnIgnoredExitHidesAServiceThatCouldNotBegin(t *testing.T) {
 	model.Script.Ready, db.Script.Text = "test ! -e shell", "#!"+shell+"\n"
 	id := s.running(spec).Summary.Id
 	check(t, os.Remove(shell))
-	s.await(id, "the service's end", func(job *tuttiv1.Job) bool { return len(job.Runs) > 1 && job.Runs[1].Ended != 0 })
-	s.touch("done")
-	var wrong error
-	if job := s.await(id, "its end", func(job *tuttiv1.Job) bool { return jobspec.Finished(job.Summary.State) }); job.Summary.State != tuttiv1.State_STATE_FAILED {
-		wrong = fmt.Errorf("its service never ran, and it is %v", job.Summary.State)
-	}
-	knownbug.Expect(t, "T52-10", wrong)
+	s.finish(id, tuttiv1.State_STATE_FAILED)
 }

@@ -26,7 +26,8 @@ S1 and S2 had been shown by 150 timings of one explorer seed each. The two small
 | T52-6: every retry ran on the node that had just failed it | Only a failed launch was remembered | A failed script is too, so the next attempt takes other machines if there are enough | `TestAJobThatIsTriedAgainAvoidsTheMachineOnWhichItFailed` |
 | T52-7: a restore thawed a stale attempt, which overwrote a finished result | Agents kept the time of their last order only in memory, and a restart looked like no order | They save it with their scheduler's progress, and at each start. After a reboot they give a time that is no earlier | `TestARestartedAgentStillTellsWhenItWasLastToldToStartAShare` |
 | T52-8: the dependent of a job that the backup lacked passed its epilog | The restore's fence covered only the backup's ids | It also covers the jobs that were found | `TestTheDependentOfAJobThatTheBackupLacksWaitsForItsEpilog` |
-| T52-9, in part: `release --restored` passed over a job whose state was `unknown` | That state replaced the hold's cause | The cause stays | `TestAWorkflowWhoseStateIsUnknownStillShowsThatARestoreHoldsIt` |
+| T52-9: after a change of leader a job in its grace read `unknown` for 10 s, and `release --restored` passed over it | A run that is stopping stayed unknown after any silence, and that state replaced the hold's cause | It does not if only the leader was new and nothing of the run has ended. The cause stays | `TestAWorkflowInItsGraceShowsItsRestoresHoldThroughAChangeOfLeader` |
+| T52-10: `service_exit = "ignore"` hid a waiting service that could not begin | The launcher's exit after the cue passed for the script's | The launcher says so, on the socket that brought its cue | `TestAnIgnoredExitHidesNoServiceThatCouldNotBegin` |
 
 For T52-7, to count every restart of an agent as an order would have been safe and shorter. But a whole restore restarts every agent, so no frozen script would ever have had its grace.
 Our first fix of T52-1 read an array's row in the midst of a scan, and the two waited for one lock.
@@ -38,6 +39,4 @@ Our first fix of T52-1 read an array's row in the midst of a scan, and the two w
 | R1 | It needs no rare seed. A scenario with a host that is away for 40 s is charged 98 node-seconds of 175 at its home |
 | T51-5 | A guard could skip the pilot's order once Slurm has signalled it. But the pilot's list of earlier steps would then signal the same tasks, so that list must count Slurm's signal too. Slurm's may also come second. The test plays the first order, in one guard |
 | T51-7 | The test shows that a guard ignores its `slurmd`'s time of boot. A restart does not show that a step failed for it, so to heed that would be one more guess. It may belong with E11 |
-| T52-9 | For up to 10 s after a change of leader, a job in its grace still reads `unknown`, and names a machine that is in touch |
-| T52-10 | A waiting service whose launch fails after its cue exits as its script would, so `service_exit = "ignore"` hides that. The launcher needs a way to tell its watchdog. A `ready` command shows it today |
 | G13 | The released API says that an id modulo 1000 names its scheduler, so every fix breaks programs that follow the manual |

@@ -340,12 +340,11 @@ func TestNoDependentStartsBesideAStageInThatARestoredHomeHasLostAtAPartner(t *te
 }
 
 // Its cluster's leader changes while the restored parent is stopping it.
-func TestAWorkflowWhoseStateIsUnknownStillShowsThatARestoreHoldsIt(t *testing.T) {
+func TestAWorkflowInItsGraceShowsItsRestoresHoldThroughAChangeOfLeader(t *testing.T) {
 	s := machines(t)
 	s.send(1, saving("w", hour, on("a", 1), on("b", 1)))
 	s.restore(parent, 30, 40, 45)
 	s.send(48, fault(trace.Kill, "a", trace.Leader, 1))
-	var wrong error
 	for at := 47.0; at < 64; at++ {
 		s.RunUntil(at)
 		shown := s.get("w").Summary
@@ -353,10 +352,9 @@ func TestAWorkflowWhoseStateIsUnknownStillShowsThatARestoreHoldsIt(t *testing.T)
 			t.Fatalf("at %v it is %v", at, shown)
 		}
 		if at > 54 && shown.State == unknown {
-			wrong = fmt.Errorf("all of its machines are in touch, and it says %q", shown.Reason)
+			t.Fatalf("all of its machines are in touch, and it says %q", shown.Reason)
 		}
 	}
-	knownbug.Expect(t, "T52-9", wrong)
 }
 
 func TestKnownAWorkflowThatIsCancelledWhileItsHostIsRestoredIsChargedTooLittle(t *testing.T) {

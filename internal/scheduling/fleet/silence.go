@@ -169,6 +169,7 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 		if silence.Awaited {
 			next = f.limitWait(silence)
 		}
+	case was.GetAwaited() && r.lastEnd == 0 && r.row.Own == nil: // Only the leader was new, and all of the run is still there.
 	case was != nil && r.decided() && (r.unknownUntil == 0 || now < r.unknownUntil):
 		// It may have been over for long, and must not be shown as running while the rest of it stops.
 		r.unknownUntil = cmp.Or(r.unknownUntil, now.Add(stopPatience))

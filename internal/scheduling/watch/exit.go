@@ -16,7 +16,7 @@ const ReceiptAfter = 1500 * time.Millisecond
 
 // ignoresExit reports whether the owner has said that the script's own exit, at this point, counts as one with 0.
 func (w *Watchdog) ignoresExit() bool {
-	return w.order.Task.IgnoreExit && !w.settled() && (w.order.Task.Readiness == nil || w.state.Ready)
+	return w.order.Task.IgnoreExit && !w.readiness.notBegun && !w.settled() && (w.order.Task.Readiness == nil || w.state.Ready)
 }
 
 // judgeExit settles the verdict on a script that has exited by itself, and dates it. The kernel

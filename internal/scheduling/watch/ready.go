@@ -16,7 +16,12 @@ type readiness struct {
 	exit func()
 	// failed says that the script was stopped for not being ready.
 	failed bool
+	// notBegun says that the launch of a script that waited has failed.
+	notBegun bool
 }
+
+// NotBegun comes before Exited, if that exit is the launcher's and not the script's.
+func (w *Watchdog) NotBegun() { w.readiness.notBegun = true }
 
 // Cue lets a script that waits for other pieces begin.
 func (w *Watchdog) Cue() { w.cued = true }

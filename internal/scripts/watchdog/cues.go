@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -54,11 +55,31 @@ type wait struct {
 
 // openWait returns the launcher's end of the pipe, or nil if the script does not wait.
 func (w *watchdog) openWait() (end *os.File, err error) {
-	if w.order.Task.Waits {
-		end, w.wait.pipe, err = os.Pipe()
-	}
 	go w.followCues()
-	return end, err // A nil file is passed on as a closed descriptor.
+	if !w.order.Task.Waits {
+		return nil, nil // A nil file is passed on as a closed descriptor.
+	}
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	w.wait.pipe = os.NewFile(uintptr(ends[0]), "cue")
+	return os.NewFile(uintptr(ends[1]), "cue"), nil
+}
+
+// launchersEnd is never collected, which would close it.
+var launchersEnd = sync.OnceValue(func() *os.File { return os.NewFile(handedCue, "cue") })
+
+// tellNotBegun is the last word of a launcher that has waited. Its exit would otherwise pass for the script's.
+func tellNotBegun() { _, _ = launchersEnd().Write([]byte{0}) } // The watchdog may be gone.
+
+// wasToldNotBegun follows the launcher's exit.
+func (w *watchdog) wasToldNotBegun() bool {
+	if w.wait.pipe == nil {
+		return false
+	}
+	n, _, _ := syscall.Recvfrom(int(w.wait.pipe.Fd()), make([]byte, 1), syscall.MSG_DONTWAIT) // An error is no word.
+	return n == 1
 }
 
 // followCues looks for those that the script awaits, to begin and to stop. It has a goroutine of its own, since a slow disk must not delay a kill.
@@ -100,7 +121,7 @@ func presentMeeting(order *wire.StartShare, f folder, m *memory) *wire.Meeting {
 // One that has only been moved away is kept.
 func awaitCue(order *wire.StartShare, dir string) error {
 	order.Setting.Meeting = &wire.Meeting{}
-	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(bufio.NewReader(os.NewFile(handedCue, "cue")), order.Setting.Meeting); err != nil {
+	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(bufio.NewReader(launchersEnd()), order.Setting.Meeting); err != nil {
 		return errors.New("the script's watchdog is gone")
 	}
 	if err := os.Chdir(dir); err != nil {

@@ -45,6 +45,9 @@ func launch(spec *rows.WatchdogSpec) error {
 	}
 	launcher.finish()
 	if _, late := errors.AsType[startedError](err); late || err == nil {
+		if late && spec.Order.Task.Waits {
+			tellNotBegun()
+		}
 		return err
 	}
 	word := failure(err.Error())

@@ -224,7 +224,12 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 			w.shield.stops <- tracedStop{pid, status}
 		case pid == script:
 			script = 0
-			w.events <- func() { w.rules.Exited(exitCode(status)) }
+			w.events <- func() {
+				if w.wasToldNotBegun() {
+					w.rules.NotBegun()
+				}
+				w.rules.Exited(exitCode(status))
+			}
 		case pid == prober:
 			prober = 0
 			w.events <- func() { w.rules.Probed(exitCode(status) == 0) }
