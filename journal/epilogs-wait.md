@@ -85,6 +85,9 @@ A spare that is always kept costs 2.2 points, or about 1,000 node-hours in each 
 The commit *Keep a spare for every piece whose epilogs wait* has the third build, and the next one undoes it.
 
 The replacement in the last row saves its own start with a node that is promised to a later one. It broke 40 appointments where the first row broke 20, so we left it out.
-**We kept the spare that is taken only while no job waits.** These clusters are always full, so they do not show its gain. The row stays open for a busy cluster.
+**We kept a spare that is taken only while the queue is empty.** These clusters are always full, so they do not show its gain. The row stays open for a busy cluster.
+
+At first a promised workflow did not count as waiting, and the explorer's seed 22531192277434402 failed. Two such spares had the last free nodes, while another workflow's nodes waited for a cluster that had lost its disks.
+So a third workflow lost its start. The same happens with no spare if that workflow is wider, and it is open as D54-3.
 
 Of the 16 late starts, 13 were launches that failed at T. A test of each machine during the lead would find most of those with no idle node, and is still the thing to try.

@@ -383,3 +383,13 @@ func TestKnownAHungPrologCostsANarrowPieceWithAnEpilogItsStartOnABusyCluster(t *
 	s.RunUntil(taught + 60)
 	knownbug.Expect(t, "D54-1", errorIf(s.gaveUp("w"), "two nodes were idle throughout its lead, and it lost its start"))
 }
+
+func TestKnownNodesThatWaitForAPartnerWhichMayBeFrozenCostAnotherWorkflowItsStart(t *testing.T) {
+	s := withEpilogs(t, 2)
+	s.send(1, job("lesson", "tom", 1, on("a", 4), on("b", 4), on("c", 4)))
+	s.send(20, job("w", "ann", 100, on("a", 4), outliving(trace.Replace, "b", 2)))
+	s.send(35, fixed(job("next", "bob", 10, on("a", 4), on("c", 1))))
+	s.send(40, fault(trace.Kill, "b", trace.AllReplicas, 400))
+	s.RunUntil(400)
+	knownbug.Expect(t, "D54-3", errorIf(s.gaveUp("next"), "its own clusters were sound, and it lost its start"))
+}

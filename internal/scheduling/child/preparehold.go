@@ -24,16 +24,13 @@ const renudge = 250 * time.Millisecond
 // nodesPerKeptSpare bounds the spares whose epilogs must wait, and which so stay idle for the whole run.
 const nodesPerKeptSpare = 32
 
-// keptSpares returns that bound for a piece. A narrow one has a spare too, unless that would keep a job waiting.
+// keptSpares returns that bound for a piece. A narrow one has a spare too, if nothing else is queued or promised.
 func (r *preparer) keptSpares(nodes int32) int32 {
-	if r.anyWaits() {
+	if r.planner.Tree.Len() > 0 {
 		return nodes / nodesPerKeptSpare
 	}
 	return max(1, nodes/nodesPerKeptSpare)
 }
-
-// anyWaits reports whether the queue has any entry with no promised start.
-func (r *preparer) anyWaits() bool { return r.planner.Tree.Len() > len(r.planner.Placed()) }
 
 // A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
 // hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle. Until then one is earmarked.

@@ -26,7 +26,7 @@ func (r *preparer) scout(beside *preparation, task *wire.Task) {
 	for _, class := range r.cluster.Matching(beside.piece) {
 		kind := r.times.kind(int(class))
 		if kind.Prolog == nil || kind.Trusted && kind.Prolog.Count >= fewestTimed || beside.home[class] ||
-			r.open[r.scouts[class]] != nil || r.anyWaits() {
+			r.open[r.scouts[class]] != nil || r.planner.Tree.Len() > len(r.planner.Placed()) {
 			continue
 		}
 		idle, until := slices.Clone(r.fleet.Free()), now.Add(time.Duration(kind.Lead+kind.Tail))
