@@ -1,11 +1,13 @@
-# T35-4: an outage of over a minute makes fences begin again (open)
+# T35-4: an outage of over a minute made fences begin again
 
 **Found by.** A model tester, first under random load. The release has it too.
 
 **How it showed.** A job waited for a dead machine's fence. Its cluster's replicas were all stopped for 65 s, and the fence then moved by all the time that the job had waited. With 30 s it stayed.
 
-**Cause.** A replica trusts its saved time for a minute. After that it asks the others, and counts its clock as steady only from their answer, even if it is the same boot and the two times agree. Fences are counted from then.
+**Cause.** A replica trusts its saved time for a minute. After that it asks the others, and counted its clock as steady only from their answer, even in the same boot. Fences are counted from then.
 
-**Not attempted.** The saved date could stand where the answer agrees with the saved offset. But today's error only delays a job, and a fence that ended early would run it twice at once. That change needs a tester with wrong clocks and suspended machines.
+**Fix.** The saved date stands if most of the group have not booted, and the time that they are given agrees with what their monotonic clocks have kept.
+One such replica would not do: it may have been stopped while the other two served by a wrong time. Any majority that served would have left a later date with one of those who now answer.
+A group that has rebooted, or whose clocks are over 0.25 s out, still counts afresh, since nothing but other clocks then says how long it was away.
 
-**Test.** `TestKnownAGroupThatWasOnlyStoppedIsSteadyOnlySinceItsReturn` is expected to fail.
+**Test.** `TestAGroupThatWasOnlyStoppedStaysSteadyIfMostOfItKeptItsTime`.

@@ -201,7 +201,9 @@ type Stamp struct {
 	// GroupWall is the wall time that most of a leader's group agree on.
 	GroupWall *int64 `protobuf:"varint,10,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
 	// Warrant is that of the sender's own guess, while it is still asking others.
-	Warrant       Warrant `protobuf:"varint,11,opt,name=warrant,proto3,enum=tutti.wire.Warrant" json:"warrant,omitempty"`
+	Warrant Warrant `protobuf:"varint,11,opt,name=warrant,proto3,enum=tutti.wire.Warrant" json:"warrant,omitempty"`
+	// KeptSince is the since that the sender saved before a long stop, if its machine has not booted and its time has run on from there.
+	KeptSince     int64 `protobuf:"varint,12,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *Stamp) GetWarrant() Warrant {
 		return x.Warrant
 	}
 	return Warrant_WARRANT_UNSPECIFIED
+}
+
+func (x *Stamp) GetKeptSince() int64 {
+	if x != nil {
+		return x.KeptSince
+	}
+	return 0
 }
 
 // Origin says where a site time came from. Within a group, higher trust wins,
@@ -605,7 +614,7 @@ var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\x8c\x03\n" +
+	"tutti.wire\"\xab\x03\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\x03R\x04site\x12*\n" +
@@ -619,7 +628,9 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"group_wall\x18\n" +
 	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01\x12-\n" +
-	"\awarrant\x18\v \x01(\x0e2\x13.tutti.wire.WarrantR\awarrantB\r\n" +
+	"\awarrant\x18\v \x01(\x0e2\x13.tutti.wire.WarrantR\awarrant\x12\x1d\n" +
+	"\n" +
+	"kept_since\x18\f \x01(\x03R\tkeptSinceB\r\n" +
 	"\v_group_wall\"\xfd\x01\n" +
 	"\x06Origin\x12.\n" +
 	"\x05trust\x18\x01 \x01(\x0e2\x18.tutti.wire.Origin.TrustR\x05trust\x12\x14\n" +

@@ -54,6 +54,9 @@ type Clock struct {
 	stepped     bool
 	leader      int
 
+	// beforeStop is the checkpoint, if that is of this boot but too old to be used without asking others.
+	beforeStop *wire.SavedClock
+
 	// beforeBoot is the checkpoint, if the machine has booted since. Vouched is the warrant of this replica's
 	// guess, and unchecked is set if most of the group's had none.
 	beforeBoot *wire.SavedClock
@@ -88,6 +91,8 @@ func New(config Config) *Clock {
 			c.offset.set(time.Duration(saved.Site - saved.Mono))
 			if now.Sub(core.Time(saved.Mono)) < savedLife {
 				c.origin = saved.Origin
+			} else {
+				c.beforeStop = saved
 			}
 		} else {
 			c.beforeBoot = saved

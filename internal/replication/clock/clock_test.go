@@ -1,14 +1,12 @@
 package clock
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -249,25 +247,36 @@ func TestARebootedGroupIsSteadyOnlySinceItsBoot(t *testing.T) {
 	}, 1)
 }
 
-func TestKnownAGroupThatWasOnlyStoppedIsSteadyOnlySinceItsReturn(t *testing.T) {
-	steadyAfter := func(outage time.Duration) time.Duration {
+func TestAGroupThatWasOnlyStoppedStaysSteadyIfMostOfItKeptItsTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		outage    time.Duration
+		meanwhile func(m *machine)
+		steady    bool
+	}{
+		"briefly":       {savedLife / 2, func(*machine) {}, true},
+		"for long":      {10 * savedLife, func(*machine) {}, true},
+		"two rebooted":  {2 * savedLife, func(m *machine) { rebootAbove(m, 1) }, false},
+		"one rebooted":  {2 * savedLife, func(m *machine) { rebootAbove(m, 2) }, true},
+		"clocks ran on": {10 * savedLife, func(m *machine) { m.ppm = 5000 }, false},
+	} {
 		s := newSite(t, 2)
 		s.start()
 		s.run(10 * time.Minute)
 		s.each(func(m *machine) { m.clock = nil }, 1)
-		s.run(outage)
+		s.each(c.meanwhile, 1)
+		s.run(c.outage)
 		s.start(1)
 		s.run(time.Second)
-		return s.now.Sub(s.groups[1][0].clock.SteadySince())
+		if steady := s.now.Sub(s.groups[1][0].clock.SteadySince()); (steady >= 10*time.Minute) != c.steady {
+			t.Errorf("%s: it has been steady for %v", name, steady)
+		}
 	}
-	if steady := steadyAfter(savedLife / 2); steady < 10*time.Minute {
-		t.Fatalf("after a short outage it has been steady for only %v", steady)
+}
+
+func rebootAbove(m *machine, replica int) {
+	if m.addr.Replica > replica {
+		m.reboot()
 	}
-	var err error
-	if steady := steadyAfter(savedLife + 5*time.Second); steady < 10*time.Minute {
-		err = fmt.Errorf("it has been steady for only %v, so every fence begins again", steady)
-	}
-	knownbug.Expect(t, "T35-4", err)
 }
 
 // What two replicas dated by their guess must not seem older than it is, whichever of the three leads next.

@@ -171,7 +171,7 @@ func (c *Clock) stamp(now core.Time) *wire.Stamp {
 	stamp := &wire.Stamp{
 		Sent: &wire.Moment{Boot: c.World.Boot(), Mono: int64(now)},
 		Wall: int64(c.World.Wall()), Site: int64(now.Add(c.offset.at(now))),
-		Origin: c.origin, Leading: c.leading(), Epoch: c.epoch, Warrant: c.vouched,
+		Origin: c.origin, Leading: c.leading(), Epoch: c.epoch, Warrant: c.vouched, KeptSince: c.keptSince(now),
 	}
 	if c.leading() {
 		if wall, ok := c.groupWall(now); ok {

@@ -42,6 +42,35 @@ func (c *Clock) steer(now core.Time) {
 		}
 	}
 	c.inheritSince(now)
+	c.recoverSince(now)
+}
+
+// keptSince is that of a stamp.
+func (c *Clock) keptSince(now core.Time) int64 {
+	saved := c.beforeStop
+	if saved == nil || c.origin.GetSteps() > 0 || !c.agrees(time.Duration(saved.Site-saved.Mono), now) {
+		return 0
+	}
+	return saved.Origin.GetSince()
+}
+
+// recoverSince is for a group that was only stopped, and has found the time that its monotonic clocks had kept.
+// Most of it must have, since any leader that served by another time would have left that with one of those.
+func (c *Clock) recoverSince(now core.Time) {
+	since, kept, mates := c.keptSince(now), 1, c.sources[c.Addr.Group]
+	if since == 0 || !c.Ready() || since >= c.origin.Since {
+		return
+	}
+	for _, s := range mates {
+		if r := s.fresh(now); s.addr != c.Addr && r != nil && r.stamp.KeptSince != 0 && c.agrees(r.site, now) {
+			since, kept = max(since, r.stamp.KeptSince), kept+1
+		}
+	}
+	if 2*kept > len(mates) && since < c.origin.Since {
+		c.origin = proto.CloneOf(c.origin)
+		c.origin.Since = since
+		c.changed()
+	}
 }
 
 // inheritSince is for a clock that took its time from other groups at a boot. A mate that has
