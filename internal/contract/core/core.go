@@ -45,6 +45,26 @@ type Env interface {
 	Random() uint64
 }
 
+// An AgentEnv is an agent's view of the world.
+type AgentEnv interface {
+	Env
+	Neighbours
+}
+
+// Neighbours is what an agent needs for its short fences.
+type Neighbours interface {
+	// Tell sends something to another agent of the cluster. It may be lost, late or repeated.
+	Tell(agent int, vouch *wire.Vouch)
+	// LastHeartbeat is the latest time after which this agent is known to have been heard, in a session
+	// that was still open, by a leader that had been confirmed within LeaderConfirmedFor. It may be zero.
+	LastHeartbeat() Time
+}
+
+// A Neighbour is a StateMachine that takes what other agents tell it.
+type Neighbour interface {
+	HearNeighbour(agent int, vouch *wire.Vouch)
+}
+
 // A Scheduler is the state machine of a parent or child. It runs only on the leader
 // of its group, and is discarded when that replica stops leading.
 //

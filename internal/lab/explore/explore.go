@@ -99,6 +99,8 @@ func (r *run) result(log io.Writer) Result {
 	switch {
 	case seed&restoreSeeds != 0:
 		play = r.playRestore
+	case seed&arbiterSeeds != 0:
+		play = r.playArbiters
 	case seed&powerSeeds != 0:
 		play = r.playPower
 	case r.hasFacilities() && seed&focusedSeeds != 0:
@@ -305,7 +307,10 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	if err := r.checkEnds(played); err != nil {
 		return played, err
 	}
-	return played, errors.Join(checkLeases(played), checkRestarts(played), checkMisfires(played), r.checkChores(played), charges.check(played))
+	if r.seed&arbiterSeeds == 0 { // Those outlive no lease, and their cuts have machines given up, which this check would take for that.
+		err = checkLeases(played)
+	}
+	return played, errors.Join(err, checkRestarts(played), checkMisfires(played), r.checkChores(played), charges.check(played))
 }
 
 // Many is [Each] for count seeds in a row.

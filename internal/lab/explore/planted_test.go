@@ -17,6 +17,10 @@ import (
 type bug struct{ name, file, sound, broken string }
 
 var bugs = []bug{
+	{"arbiters: their vouches are not awaited", "scheduling/fleet/polls.go", "max(word, p.lastBeat, s.start())", "max(p.lastBeat, s.start())"},
+	{"arbiters: a vouch thaws", "scheduling/agent/shortfence.go", "grant.Renewed); now < f.At {", "grant.Renewed); true {"},
+	{"arbiters: a deposed leader's heartbeats count", "replication/session/table.go", "return t.now() < t.confirmedUntil", "return true"},
+	{"arbiters: they never refuse", "scheduling/agent/arbiters.go", "w.refusedUntil = now.Add(refusalLasts)", "w.refusedUntil = 0 * now.Add(refusalLasts)"},
 	{"no fsync", "replication/replica/store/write.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
 	{"answers before the commit", "replication/replica/outputs.go", "replies.seal(h.writes.index, ticket)", "replies.seal(0, ticket)"},
 	{"orders before the commit", "replication/replica/outputs.go", "sends.seal(h.writes.index, 0)", "sends.seal(0, 0)"},
@@ -186,6 +190,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "restores: ") {
 				first, seeds = restoreSeeds, 200
+			}
+			if strings.HasPrefix(b.name, "arbiters: ") {
+				first, seeds = arbiterSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000

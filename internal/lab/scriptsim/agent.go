@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/watch"
 )
 
@@ -128,7 +127,7 @@ func (a *Agent) Extend(order *wire.ExtendShare) {
 
 // Renew implements agent.Scripts.
 func (a *Agent) Renew(renewal *wire.Renewal) {
-	a.ask(renewal.Share, watch.Request{Fence: agent.Granted(renewal)})
+	a.ask(renewal.Share, watch.Renewing(renewal))
 }
 
 // Kill implements agent.Scripts.

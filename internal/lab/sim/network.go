@@ -92,7 +92,7 @@ func (f *full) lost(from, to *process, seen ...Sighting) bool {
 }
 
 func (f *full) send(from, to *process, envelope *wire.Envelope) {
-	if f.lost(from, to, from.sightings(to, envelope)...) {
+	if f.options.Firewall && envelope.GetVouch() != nil || f.lost(from, to, from.sightings(to, envelope)...) {
 		return
 	}
 	var original *wire.Envelope
@@ -118,7 +118,11 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 		return
 	}
 	path := [2]*process{from, to}
-	at := max(f.now.Add(f.draw(leastLatency, mostLatency)), f.arrivals[path])
+	latency := mostLatency
+	if envelope.GetVouch() == nil { // Those are in every run, and must not move what its seed decides for the rest.
+		latency = f.draw(leastLatency, mostLatency)
+	}
+	at := max(f.now.Add(latency), f.arrivals[path])
 	for _, w := range f.weather {
 		if rate := w.bandwidth(from.addr, to.addr); rate > 0 {
 			at = at.Add(core.DurationOf(float64(proto.Size(envelope)) / rate))

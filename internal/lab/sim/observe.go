@@ -19,7 +19,7 @@ func (s *Sim) LiveRows(group int) []core.Key {
 	return nil
 }
 
-func (l *life) newAgent(env core.Env) core.StateMachine {
+func (l *life) newAgent(env core.AgentEnv) core.StateMachine {
 	if l.machine != nil {
 		l.agent = l.newScriptedAgent(env)
 	} else {
@@ -28,7 +28,13 @@ func (l *life) newAgent(env core.Env) core.StateMachine {
 	if l.sim.options.Files != nil {
 		l.agent.SetCopier(copier{l})
 	}
-	return loggedStateMachine{l.agent, l}
+	l.agent.UseArbiters(env, l.facility.Site.Group(l.facility.Local(l.addr.Group)), l.addr.Agent)
+	return loggedAgent{loggedStateMachine{l.agent, l}, l.agent}
+}
+
+type loggedAgent struct {
+	loggedStateMachine
+	core.Neighbour
 }
 
 func (l *life) newScheduler(env core.SchedulerEnv) core.Scheduler {

@@ -51,6 +51,8 @@ type Options struct {
 	// Full runs replicas, sessions and clocks even if the trace has no process
 	// fault or silent node failure. Scripted faults need it.
 	Full bool
+	// Firewall keeps agents from reaching their arbiters, so that a silent machine's work waits for the long fence.
+	Firewall bool
 	// Reserved asks for each ordinary job's reserved start after its submission, which plans the whole queue.
 	Reserved bool
 	// CheckEnvelopes fails the run if a process changes an envelope that it has sent.

@@ -157,7 +157,7 @@ func (h *Hub) repeat(b *block, now core.Time) bool {
 		}
 		h.ask(b, relay, missing)
 	}
-	direct := wrap(&wire.Relayed{Beat: &wire.Beat{Term: h.Term, Nonce: b.latest().nonce}})
+	direct := wrap(&wire.Relayed{Beat: &wire.Beat{Term: h.Term, Nonce: b.latest().nonce, Number: uint64(b.count)}})
 	for _, number := range missing {
 		if int(number) == int(h.agents[number].via) {
 			h.Suspect(h.addr(int(number)))
@@ -170,7 +170,19 @@ func (h *Hub) repeat(b *block, now core.Time) bool {
 }
 
 func (h *Hub) ask(b *block, relay int, agents []uint32) {
-	h.Network.Send(h.addr(relay), wrap(&wire.Relayed{Beat: &wire.Beat{Term: h.Term, Nonce: b.latest().nonce, Agents: agents}}))
+	ask := &wire.Beat{Term: h.Term, Nonce: b.latest().nonce, Agents: agents, Number: uint64(b.count), Renews: b.count > 1 && h.Confirmed()}
+	if ask.Renews {
+		if len(agents) == 0 {
+			agents = []uint32{uint32(relay)}
+		}
+		before := b.beats[(b.count-1)%keptBeats].at
+		for _, number := range agents {
+			if a := &h.agents[number]; a.standing != present || a.answered != before {
+				ask.Lagging = append(ask.Lagging, number)
+			}
+		}
+	}
+	h.Network.Send(h.addr(relay), wrap(&wire.Relayed{Beat: ask}))
 }
 
 // answerCalls lets agents that have just started, or lost their way, answer at once. Under load

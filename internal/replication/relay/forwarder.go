@@ -81,16 +81,21 @@ func (f *forwarder) down(replica int, r *wire.Relayed) {
 	if len(asked) == 0 {
 		asked = []uint32{uint32(f.self)}
 	}
-	ask := &wire.Beat{Term: r.Beat.Term, Nonce: r.Beat.Nonce}
+	ask := &wire.Beat{Term: r.Beat.Term, Nonce: r.Beat.Nonce, Number: r.Beat.Number}
 	u.asks = slices.DeleteFunc(u.asks, func(old *wire.Beat) bool { return old.Nonce == ask.Nonce })
 	u.asks, u.unanswered = append(u.asks[max(0, len(u.asks)+1-keptAsks):], ask), len(asked)
 	// Even if nobody answers, the leader hears that this relay works.
 	f.hold(u, answerHold)
 	u.answersTo(ask, true)
-	envelope := wrap(&wire.Relayed{Replica: uint32(replica), Beat: ask})
+	plain := wrap(&wire.Relayed{Replica: uint32(replica), Beat: ask})
+	renewing := wrap(&wire.Relayed{Replica: uint32(replica), Beat: &wire.Beat{Term: ask.Term, Nonce: ask.Nonce, Number: ask.Number, Renews: true}})
 	for _, agent := range asked {
-		if f.serves(agent) {
-			f.hand(int(agent), envelope)
+		switch {
+		case !f.serves(agent):
+		case r.Beat.Renews && !slices.Contains(r.Beat.Lagging, agent):
+			f.hand(int(agent), renewing)
+		default:
+			f.hand(int(agent), plain)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type HubConfig struct {
 	Sessions Sessions
 	// Suspect is told of a relay that leaves the leader unanswered.
 	Suspect func(relay core.Addr)
+	// Confirmed reports whether beats may renew short fences now.
+	Confirmed func() bool
 }
 
 // A Hub is a leader's end of its relays, for one term.

@@ -41,6 +41,10 @@ type Member struct {
 	// arrival is that of the segment which is being taken, or zero.
 	arrival int
 
+	// beat is the latest, which first came at beatAt. Renewed is when one came whose answer the leader has had.
+	beat            *wire.Beat
+	beatAt, renewed core.Time
+
 	callAt core.Time
 	// unnoted counts the calls since the last beat, or the last that a relay took note of.
 	unnoted int
@@ -99,6 +103,7 @@ func (m *Member) receive(via int, r *wire.Relayed) {
 	}
 	if r.Beat != nil {
 		owed, inSession := m.sessions.InSession(r.Beat.Term)
+		m.noteBeat(r.Beat, inSession)
 		answer := &wire.Answers{Term: r.Beat.Term, Nonce: r.Beat.Nonce, InSession: inSession, Agents: []uint32{uint32(m.self)}, Owed: []uint64{owed}}
 		m.send(via, &wire.Relayed{Replica: r.Replica, Answers: []*wire.Answers{answer}})
 		m.unnoted, m.callAt = 0, now.Add(beatOverdue)
@@ -107,6 +112,21 @@ func (m *Member) receive(via int, r *wire.Relayed) {
 		}
 	}
 }
+
+// noteBeat dates a renewal by the beat before, since this one may have been long on its way.
+func (m *Member) noteBeat(beat *wire.Beat, inSession bool) {
+	last := m.beat
+	if last.GetTerm() > beat.Term || last.GetTerm() == beat.Term && last.GetNumber() >= beat.Number {
+		return
+	}
+	if beat.Renews && inSession && last.GetTerm() == beat.Term && last.GetNumber()+1 == beat.Number {
+		m.renewed = m.beatAt
+	}
+	m.beat, m.beatAt = beat, m.network.Mono()
+}
+
+// Renewed returns the latest time after which a confirmed leader is known to have had an answer from this agent.
+func (m *Member) Renewed() core.Time { return m.renewed }
 
 func (m *Member) take(leader core.Addr, via int, segment *wire.Segment) {
 	m.arrival = via

@@ -13,6 +13,8 @@
 //     echoed, and only if all that it had sent by then has arrived.
 //  3. Whoever gets no answer by one relay tries the others, and last the direct way. So
 //     only an agent's own silence, for [Timeout], ends its session.
+//
+// The one thing that an agent takes on a relay's word is that a beat renews its short fences.
 package relay
 
 import (

@@ -43,6 +43,7 @@ func (h *host) watchCommits() {
 	now, stalled := r.config.World.Mono(), c.stalled
 	for ; len(c.pending) > 0 && c.pending[0].index <= r.store.Applied(); c.pending = c.pending[1:] {
 		stalled = stalled && now.Sub(c.pending[0].at) >= overdue
+		h.sessions.SetConfirmed(c.pending[0].at)
 	}
 	heldSince := core.Never
 	if len(c.pending) > 0 {

@@ -133,7 +133,7 @@ func newGroup(t *testing.T, seed uint64, replicas int) *group {
 	})
 	agent := &process{machine: g.machines[0]}
 	g.machines[0].process = agent
-	agent.core = session.NewAgentHost(agent, g.site, 1, 1, func(core.Env) core.StateMachine { return listener{g.ledger} })
+	agent.core = session.NewAgentHost(agent, g.site, 1, 1, func(core.AgentEnv) core.StateMachine { return listener{g.ledger} })
 	agent.after(0, func() {})
 	return g
 }

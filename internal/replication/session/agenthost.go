@@ -17,7 +17,7 @@ type agentHost struct {
 }
 
 // NewAgentHost returns the process of a cluster's agent. It calls newStateMachine once.
-func NewAgentHost(world core.World, s *site.Site, group, number int, newStateMachine func(core.Env) core.StateMachine) core.Process {
+func NewAgentHost(world core.World, s *site.Site, group, number int, newStateMachine func(core.AgentEnv) core.StateMachine) core.Process {
 	h := &agentHost{World: world, peer: core.Peer{Group: group, Agent: number}}
 	addr := core.Addr{Peer: h.peer}
 	h.router = detour.New(world, s, addr)
@@ -32,6 +32,8 @@ func (h *agentHost) Deliver(from core.Addr, envelope *wire.Envelope) {
 		h.table.Deliver(from, segment)
 	} else if relayed := envelope.GetRelayed(); relayed != nil {
 		h.table.DeliverRelayed(from, relayed)
+	} else if neighbour, ok := h.stateMachine.(core.Neighbour); ok && envelope.GetVouch() != nil && from.Agent != 0 && from.Group == h.peer.Group {
+		neighbour.HearNeighbour(from.Agent, envelope.GetVouch())
 	}
 }
 
@@ -48,6 +50,12 @@ func (h *agentHost) Disconnected(peer core.Peer)               { h.stateMachine.
 func (h *agentHost) Now() core.Time { return h.Mono() }
 
 func (h *agentHost) Send(peer core.Peer, msg *wire.Message) { h.table.Session(peer).Send(msg) }
+
+func (h *agentHost) Tell(agent int, vouch *wire.Vouch) {
+	h.World.Send(core.Addr{Peer: core.Peer{Group: h.peer.Group, Agent: agent}}, &wire.Envelope{Body: &wire.Envelope_Vouch{Vouch: vouch}})
+}
+
+func (h *agentHost) LastHeartbeat() core.Time { return h.table.lastHeartbeat() }
 
 func (h *agentHost) Witness(w *wire.Witness) {
 	w.At += int64(h.Truth())

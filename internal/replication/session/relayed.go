@@ -35,6 +35,7 @@ func (t *Table) becomeHub() {
 	c := &t.config
 	t.hub = relay.NewHub(relay.HubConfig{
 		Cluster: c.Site.Group(c.Addr.Group), Term: c.Term, Network: c.World, Sessions: relayedSessions{t}, Suspect: c.Suspect,
+		Confirmed: t.confirmed,
 	})
 	t.carrier = t.hub
 }

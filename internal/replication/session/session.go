@@ -80,6 +80,9 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		s.proof, s.retries = echo, 0
 		s.out.window.path = min(s.out.window.path, sample)
 	}
+	if segment.Confirmed {
+		l.table.echoed = max(l.table.echoed, min(core.Time(segment.Echo), now))
+	}
 	if o := &s.out; o.window.ofAgent && segment.Ack > o.acked && len(o.flight) > 0 && o.flight[0].bytes > cheapBytes && now.Sub(o.flight[0].sentAt)-time.Duration(segment.Held) > quickAck {
 		l.table.narrowUntil = now.Add(Timeout)
 	}
@@ -175,6 +178,8 @@ func (s *Session) send(segment *wire.Segment, now core.Time) {
 		if s.link.addr.Partner() == 0 {
 			segment.Numbered = t.config.Numbered
 		}
+	} else {
+		segment.Confirmed = t.confirmed()
 	}
 	s.answerAt = core.Never
 	s.link.send(s.link.addr, segment, s.link.relayed, now)

@@ -255,7 +255,7 @@ func (w *witnessWorld) Witness(seen *wire.Witness) { w.seen = seen }
 func TestAgentHostStampsWitnesses(t *testing.T) {
 	n := newNetwork(t, testSite, 1)
 	world := &witnessWorld{end: &end{net: n}}
-	NewAgentHost(world, n.site, 1, 2, func(env core.Env) core.StateMachine {
+	NewAgentHost(world, n.site, 1, 2, func(env core.AgentEnv) core.StateMachine {
 		env.Witness(&wire.Witness{At: -10})
 		return nil
 	})

@@ -70,6 +70,8 @@ type Table struct {
 	hushedUntil core.Time
 	// heldSince is when the oldest batch that has yet to commit was made, or core.Never.
 	heldSince core.Time
+	// confirmedUntil is a leader's. Echoed is the latest of an agent's own times that a confirmed leader has echoed.
+	confirmedUntil, echoed core.Time
 }
 
 // links holds a table's links to schedulers by their groups, and to its own agents by their numbers.
@@ -189,6 +191,21 @@ func (t *Table) Expire() {
 
 // SetHeld says since when a leader has had something to send that is not yet saved, or core.Never.
 func (t *Table) SetHeld(since core.Time) { t.heldSince = since }
+
+// SetConfirmed says when a leader proposed a write that has since committed. No other had been elected by then.
+func (t *Table) SetConfirmed(proposed core.Time) {
+	t.confirmedUntil = proposed.Add(core.LeaderConfirmedFor)
+}
+
+func (t *Table) confirmed() bool { return t.now() < t.confirmedUntil }
+
+// lastHeartbeat is that of core.Neighbours.
+func (t *Table) lastHeartbeat() core.Time {
+	if t.member != nil {
+		return max(t.echoed, t.member.Renewed())
+	}
+	return t.echoed
+}
 
 // Withdraw ends a leader's sessions with other schedulers and opens none, or lets them open again.
 func (t *Table) Withdraw(withdrawn bool) {

@@ -39,6 +39,7 @@ type Agent struct {
 	retest retest
 	health health
 	preparing
+	arbitration
 
 	// What the next report must mention.
 	changedShares []*share
@@ -113,7 +114,7 @@ func Layout(cluster *site.Cluster, number int) uint64 {
 func (a *Agent) Connected(core.Peer) {
 	a.catchUp()
 	a.takeReport()
-	inventory := &wire.FromAgent{Greeting: a.greeting, LastOrders: a.lastOrders.list(), Troubles: slices.Clone(a.health.unsaved)}
+	inventory := &wire.FromAgent{Greeting: a.greeting, LastOrders: a.lastOrders.list(), Troubles: slices.Clone(a.health.unsaved), Reach: a.reach()}
 	for _, i := range slices.Sorted(maps.Keys(a.nodes)) {
 		if a.nodes[i].down {
 			inventory.Down = append(inventory.Down, i)
@@ -129,8 +130,13 @@ func (a *Agent) Connected(core.Peer) {
 	a.send(inventory)
 }
 
-// Disconnected changes nothing: shares run on without a scheduler.
-func (a *Agent) Disconnected(core.Peer) {}
+// Disconnected stops nothing: shares run on without a scheduler. The next session's heartbeats may be those of one that has given them up.
+func (a *Agent) Disconnected(core.Peer) {
+	for _, s := range a.sharesWithArbiters() {
+		a.followHeartbeats(s)
+		s.following = false
+	}
+}
 
 // Receive carries out an order.
 func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
@@ -160,6 +166,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		for _, renewal := range order.Renew.Renewals {
 			a.renew(renewal)
 		}
+	case *wire.ToAgent_Poll:
+		a.answerPoll(order.Poll)
 	case *wire.ToAgent_Kill:
 		a.kill(order.Kill)
 	case *wire.ToAgent_Forget:
@@ -194,7 +202,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 // Advance does what is due, and reports all changes in one message.
 func (a *Agent) Advance() core.Time {
 	a.catchUp()
-	if a.clockWanted || a.hasSteps() || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
+	if a.clockWanted || a.reachChanged || a.hasSteps() || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
 		a.send(a.takeReport())
 	}
 	return a.timers.Next()
@@ -243,6 +251,9 @@ func (a *Agent) mention(s *share) {
 func (a *Agent) takeReport() *wire.FromAgent {
 	report := &wire.FromAgent{Troubles: a.health.untold}
 	a.health.untold = nil
+	if a.reachChanged {
+		report.Reach, a.reachChanged = a.reach(), false
+	}
 	a.tellSteps(report)
 	for _, n := range a.changedNodes {
 		if n.down {

@@ -79,5 +79,5 @@ func (s *share) readyAt() core.Time {
 		return core.Never
 	}
 	end, _, _ := s.fate()
-	return s.afterWorking(terms.After, min(end, s.fence.At))
+	return s.afterWorking(terms.After, min(end, s.fenceAt()))
 }

@@ -56,12 +56,24 @@ func (a *Agent) renew(renewal *wire.Renewal) {
 	if s == nil || s.order.GetFence() == 0 || s.state.Phase == wire.ShareState_PHASE_ENDED {
 		return
 	}
+	a.grant(s, renewal)
+	s.following = true
+	a.followHeartbeats(s)
+}
+
+// fenceAt returns when a share without a script is frozen, as things stand.
+func (s *share) fenceAt() core.Time { return min(s.fence.At, s.short.At) }
+
+func (a *Agent) grant(s *share, renewal *wire.Renewal) {
 	if s.scripted {
 		a.scripts.Renew(renewal)
 		return
 	}
-	s.fence = s.fence.With(Granted(renewal))
-	if now := a.env.Now(); s.state.FrozenAt != 0 && now < s.fence.At {
+	now := a.env.Now()
+	if s.fence = s.fence.With(Granted(renewal)); s.short.Take(ShortGranted(renewal), now, s.state) {
+		a.mention(s)
+	}
+	if s.state.FrozenAt != 0 && now < s.fenceAt() {
 		a.thaw(s, now)
 	}
 	if s.state.Ran {
@@ -70,7 +82,7 @@ func (a *Agent) renew(renewal *wire.Renewal) {
 }
 
 func (a *Agent) freeze(s *share, at core.Time) {
-	s.state.FrozenAt = int64(at)
+	s.state.FrozenAt, s.following = int64(at), false
 	a.witness(s, wire.Witness_KIND_RUN_FROZEN, at)
 	a.mention(s)
 }
@@ -91,5 +103,5 @@ func (a *Agent) hearFence(s *share, news *wire.ShareState) {
 	if news.FrozenAt != 0 && s.state.FrozenAt == 0 {
 		a.freeze(s, core.Time(news.FrozenAt))
 	}
-	s.state.FrozenAt, s.state.FrozenFor = news.FrozenAt, news.FrozenFor
+	s.state.FrozenAt, s.state.FrozenFor, s.state.Turn = news.FrozenAt, news.FrozenFor, news.Turn
 }

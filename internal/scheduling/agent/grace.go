@@ -18,7 +18,7 @@ func (a *Agent) windDown(s *share, at core.Time, outcome wire.Outcome) {
 	a.mention(s)
 }
 
-func (s *share) graceEnds() core.Time { return min(s.killAt, s.fence.At) }
+func (s *share) graceEnds() core.Time { return min(s.killAt, s.fenceAt()) }
 
 // prolong lengthens a share's limit. That of a script is acknowledged only when its watchdog says that it has it.
 func (a *Agent) prolong(order *wire.ProlongShare) {

@@ -46,6 +46,10 @@ func (a *Agent) start(order *wire.StartShare) {
 		return
 	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING
+	if terms := order.ShortFence; terms != nil {
+		s.following, s.lastWord = true, core.Time(terms.At-terms.Span)
+		a.tendBy(a.env.Now().Add(tendEvery))
+	}
 	a.owe(cmp.Or(order.ForEpilog, order), a.own(s.nodes))
 	if (order.Task.GetScript() != nil || order.Setting != nil) && a.scripts != nil {
 		s.scripted = true
@@ -53,7 +57,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		a.scripts.Start(order)
 		return
 	}
-	s.state.Lease, s.fence = order.Lease, FirstFence(order)
+	s.state.Lease, s.fence, s.short = order.Lease, FirstFence(order), FirstShortFence(order)
 	a.wakeAt(s, Opening(order))
 }
 

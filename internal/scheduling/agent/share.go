@@ -23,11 +23,15 @@ type share struct {
 	timer    timers.Timer
 	// fence is that of a share without a script, and thawed when it last went on.
 	fence   Fence
+	short   ShortFence
 	thawed  core.Time
 	killAt  core.Time // when the grace of such a share ends, once it has been stopped
 	changed bool
 	waited  core.Time // how long it ran before its cue
 	hosts   string    // nodes as a host list, once a witness has needed it
+	// following is set while heartbeats renew its short fence. LastBeat is the latest that has, and lastWord counts vouches too.
+	following          bool
+	lastBeat, lastWord core.Time
 }
 
 func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }
@@ -45,7 +49,7 @@ func (s *share) fate() (at core.Time, outcome wire.Outcome, exitCode int32) {
 // freezesFirst reports whether such a share comes to its fence before its end.
 func (s *share) freezesFirst() bool {
 	end, _, _ := s.fate()
-	return s.state.FrozenAt == 0 && s.fence.At < end
+	return s.state.FrozenAt == 0 && s.fenceAt() < end
 }
 
 func (a *Agent) wakeAt(s *share, at core.Time) {
@@ -63,7 +67,7 @@ func (a *Agent) wake(s *share) {
 		a.setReady(s, s.readyAt())
 		a.awaitEnd(s)
 	case s.state.Ran && s.freezesFirst():
-		a.freeze(s, s.fence.At)
+		a.freeze(s, s.fenceAt())
 		a.awaitEnd(s)
 	case s.state.Ran:
 		at, outcome, exitCode := s.fate()
@@ -99,7 +103,7 @@ func (a *Agent) awaitEnd(s *share) {
 	}
 	at, _, _ := s.fate()
 	if s.freezesFirst() {
-		at = s.fence.At
+		at = s.fenceAt()
 	}
 	a.wakeAt(s, min(at, s.readyAt()))
 }

@@ -28,6 +28,7 @@ func (f *Fleet) openWindow(s *share) {
 		Incarnation: s.agent.incarnation, Machine: s.agent.machine, Place: s.agent.place,
 		Opens: int64(opens), Closes: int64(opens.Add(jobspec.StartDeadline(s.run.row.Task))),
 	}
+	f.chooseArbiters(s)
 	f.saveShare(s)
 }
 

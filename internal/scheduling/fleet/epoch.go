@@ -219,7 +219,7 @@ func (f *Fleet) stopOld(p *peer, id uint64) {
 	case f.epoch.allHeard:
 		f.epoch.stirred = f.env.Now()
 		overtime := f.env.Now().Sub(old.frozenAt) + agent.OldestRenewal // Or it might thaw only to time out.
-		f.sendRenewals(p, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence())), Overtime: int64(overtime)})
+		f.sendRenewals(p, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence())), Overtime: int64(overtime), Turn: unturned})
 	}
 }
 

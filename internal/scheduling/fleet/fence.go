@@ -93,9 +93,14 @@ func slackFor(d time.Duration) time.Duration { return time.Second + d/100 }
 // renewable reports whether the share should go on, if only for a long grace, and may need a renewal for that.
 func (s *share) renewable() bool {
 	r := s.run
-	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace+r.extraGrace() >= time.Duration(r.row.FirstFence)
+	outlastsFirst := r.longestLife() >= time.Duration(r.row.FirstFence) || s.row.Turn > 0
 	goesOn := !r.decided() || r.extraGrace() > 0
 	return r.row.Fence != 0 && (outlastsFirst || s.headStart() > 0) && r.Status.Started != 0 && goesOn && !s.row.Kept
+}
+
+// longestLife returns for how long after its start a share of the run may have processes, unless it is frozen.
+func (r *Run) longestLife() time.Duration {
+	return core.StartDeadline + time.Duration(r.row.Task.Limit) + core.KillGrace + r.extraGrace()
 }
 
 // renewAgent renews an agent's shares, if that is due. An idle agent is sent nothing.
@@ -113,7 +118,8 @@ func (f *Fleet) renewAgent(p *peer) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
 		if p.strays[id].going && p.lost[id] == nil && f.shares[id] == nil && (p.old[id] == nil || p.old[id].frozenAt == 0) {
-			renewals = append(renewals, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence()))})
+			renewals = append(renewals, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence())), Turn: unturned})
+			f.saveHearing() // A leader that has been deposed may only be ignorant of the share, and must not get this out.
 		}
 	}
 	f.sendRenewals(p, renewals...)
@@ -133,7 +139,8 @@ func (f *Fleet) renewal(s *share) *wire.Renewal {
 		saved.Renewed = int64(p.renewed.Add(renewAhead))
 		f.saveHearing()
 	}
-	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime - s.row.Recruit.GetRegained() + int64(s.headStart())}
+	overtime := row.Overtime - s.row.Recruit.GetRegained() + int64(s.headStart())
+	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: overtime, Turn: f.nextTurn(s)}
 }
 
 // reading returns the agent's clock in its latest report.

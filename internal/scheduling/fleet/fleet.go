@@ -91,7 +91,9 @@ type Fleet struct {
 
 	unfit unfitness
 	stepping
-	power power
+	power   power
+	polling polling
+	search  lateSearch
 	// unsaved has the reasons whose drains have changed in this batch.
 	unsaved map[string][]int32
 	// misfires has the latest, oldest first.
@@ -101,8 +103,8 @@ type Fleet struct {
 	ledSince core.Time
 	epoch    epochState
 
-	timers                                  timers.Queue
-	settleTimer, refreshTimer, hearingTimer timers.Timer
+	timers                                              timers.Queue
+	settleTimer, refreshTimer, hearingTimer, turnsTimer timers.Timer
 	// unsearched has the nodes on which an unplaced stage-in may be.
 	unsearched map[int32]bool
 	// unrecorded has those that are known to run a stage-in which no row names.
@@ -162,6 +164,11 @@ func (f *Fleet) Start() {
 		f.reviewSoon(r)
 	}
 	f.loaded = nil
+	for i := range f.agents {
+		if p := &f.agents[i]; p.state == silent {
+			f.pollSoon(p)
+		}
+	}
 	f.startTraces()
 	f.checkUnfitSoon()
 	f.switchOffSoon()

@@ -31,7 +31,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	returned := p.state == silent
 	f.welcome(p)
 	f.findOld(p, inventory)
-	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
+	p.incarnation, p.strays, p.reach = inventory.Greeting.Incarnation, nil, inventory.Reach
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
 	p.host, p.keepsProgress = inventory.Greeting.Host, inventory.Greeting.Progress != nil
 	if p.unconfined != inventory.Greeting.Unconfined {
@@ -73,6 +73,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	f.hearInventory(p, inventory.Shares)
 	f.reconcileLost(p, states)
+	f.lookBeforeWork(p)
 	for _, s := range shares {
 		if s.run.Status.Silence != nil {
 			f.reviewSoon(s.run)
@@ -247,6 +248,7 @@ func (f *Fleet) dropStray(p *peer, id uint64) {
 	if s, ok := p.strays[id]; ok {
 		delete(p.strays, id)
 		f.markStray(s.nodes, false)
+		f.dropHearing()
 	}
 }
 

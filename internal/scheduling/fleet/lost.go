@@ -30,6 +30,7 @@ func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
 	}
 	f.enrolLost(s)
 	f.saveShare(s)
+	f.pollSoon(s.agent)
 	f.judge(s.run)
 }
 
@@ -125,7 +126,9 @@ func (f *Fleet) loadLost(r *Run, row *rows.FleetShare) {
 	if row.Presumed == nil && !row.Stopped && !s.hasLeft() { // It is of formats 1 to 4.
 		row.Presumed = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: r.Status.Detail, CostsTry: true}
 	}
-	f.enrolLost(s)
+	if f.enrolLost(s); row.Unsought {
+		f.search.unsought = append(f.search.unsought, s)
+	}
 }
 
 // lostOn returns an agent's lost shares, in a fixed order.
@@ -159,6 +162,7 @@ func (f *Fleet) reviewLost(r *Run) core.Time {
 		case f.awaitsLooks(s):
 			fence = max(fence, row.Fence)
 		default:
+			f.noteUnsought(s)
 			f.liftFence(s)
 			lifted++
 		}

@@ -38,7 +38,7 @@ func (f *Fleet) startOrder(s *share) *wire.StartShare {
 	r := s.run
 	order := &wire.StartShare{
 		Share: s.row.Id, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: s.row.Nodes,
-		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted, Label: f.labelOf(s),
+		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted, Label: f.labelOf(s), ShortFence: s.shortFence(),
 	}
 	if r.row.Fence != 0 {
 		order.Fence = s.row.Window.GetOpens() + r.row.FirstFence

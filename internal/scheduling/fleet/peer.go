@@ -31,6 +31,11 @@ type peer struct {
 	welcomedAt core.Time
 	// No fence of its shares rests on a reading that came after renewed.
 	renewed, renewDue core.Time
+	// No heartbeat has renewed its short fences after lastBeat, if it is silent. Spells has its arbiters' latest answers, while they are polled.
+	lastBeat core.Time
+	spells   map[int32]spell
+	// reach is nil if it cannot have arbiters.
+	reach *wire.Reach
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced     bool
 	noCgroup      bool
@@ -77,8 +82,16 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 		}
 		if receipt := report.GetReceipt(); receipt != nil {
 			f.hearReceipt(receipt)
+			f.hearLateLook(p)
+		}
+		if answer := report.GetPolled(); answer != nil {
+			f.hearPoll(p, answer)
 		}
 		f.hearAll(p, report.GetShares())
+		if reach := report.GetReach(); reach != nil {
+			p.reach = reach
+			f.reviewTurns(p)
+		}
 	}
 	f.renewAgent(p)
 	f.finish()
@@ -169,6 +182,7 @@ func (f *Fleet) welcome(p *peer) {
 	f.keepWatch()
 	if p.state == silent {
 		f.env.Delete(p.key())
+		f.reviewWardsSoon(p)
 	}
 	if p.wave != nil {
 		f.weigh(p.wave)
@@ -190,10 +204,12 @@ func (f *Fleet) silence(p *peer) {
 		p.lostAt = f.lastHeardFrom(p)
 	}
 	f.setPresence(p, silent)
-	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
+	p.silentSince, p.foundSilent, p.lastBeat = f.env.Now(), f.env.Now(), f.lastBeatBy()
 	f.hearing.join(p)
 	f.saveSilence(p)
 	f.stirAll(p)
+	f.pollSoon(p)
+	f.reviewWardsSoon(p)
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)

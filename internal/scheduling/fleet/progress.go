@@ -26,6 +26,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		s.began = f.startTime(s, state)
 	}
 	f.hearFrozen(s, state)
+	f.hearTurn(s, state)
 	f.hearStall(s, state)
 	f.hearExit(s, state)
 	if state.Lease > s.lease {

@@ -48,11 +48,11 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 	return s.nextLook
 }
 
-// awaitsLooks reports whether a lost share must keep a fence that has passed, because there was no leader to
-// ask in time, or nobody to be asked.
+// awaitsLooks reports whether a lost share must keep a fence that has passed, because its receipt
+// has yet to be looked for. It never waits for a machine to do that.
 func (f *Fleet) awaitsLooks(s *share) bool {
 	r, late := s.run, f.env.Now().Sub(s.nextLook)
-	if s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || len(f.agents) == 1 && s.agent.state != present {
+	if s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || f.nobodyCanLook() {
 		return false
 	}
 	return s.asks < lookers || late < 0 || late > staleLooks
@@ -64,9 +64,9 @@ func (f *Fleet) AwaitsReceipt(id RunID) bool {
 	return r != nil && r.lostLead != nil && r.lostLead.row.Fence != 0 && f.awaitsLooks(r.lostLead)
 }
 
-// mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once.
-func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
-	if f.power.off != nil {
+// mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once, and so may one with a short fence.
+func (f *Fleet) mayBeUnfenced(s *share, fence core.Time) core.Time {
+	if f.power.off != nil || f.hasShortFence(s) {
 		return min(fence, f.env.Now().Add(2*leastLookGap))
 	}
 	return fence

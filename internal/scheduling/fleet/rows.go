@@ -37,7 +37,9 @@ func (f *Fleet) save(r *Run) {
 func (f *Fleet) saveShare(s *share) { f.env.Put(s.key(), s.row) }
 
 func (f *Fleet) saveSilence(p *peer) {
-	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed)})
+	f.env.Put(p.key(), &rows.FleetSilence{
+		Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed), LastBeat: int64(p.lastBeat),
+	})
 }
 
 // Load takes one of the fleet's rows. They must come in key order.
@@ -143,6 +145,7 @@ func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 	case 0 < row.Agent && int(row.Agent) <= len(f.agents):
 		p := &f.agents[row.Agent-1]
 		p.lostAt, p.foundSilent, p.renewed = core.Time(row.Since), core.Time(row.Found), core.Time(row.Renewed)
+		p.lastBeat = core.Time(row.LastBeat)
 		f.setPresence(p, silent)
 	}
 	return nil

@@ -290,6 +290,7 @@ func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) 
 	}
 	if !f.env.Faultless() {
 		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fenceFor(task))
+		r.row.ShortFence = int64(f.shortFenceFor(task))
 	}
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.

@@ -120,7 +120,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))
 		return core.Never
 	}
-	due = min(due, f.seekReceipt(s, max(due, f.mayBeUnfenced(stopped))))
+	due = min(due, f.seekReceipt(s, max(due, f.mayBeUnfenced(s, stopped))))
 	if suspected := min(stopped, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < suspected {
 		return min(suspected, due)
 	}

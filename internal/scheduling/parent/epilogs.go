@@ -27,8 +27,17 @@ const epilogPoll = time.Second
 // longestFence is how much longer than the node timeout a piece can go on with no word from its scheduler, on any kind of cluster.
 const longestFence = 13 * time.Minute
 
-// leastFence is for how long a piece that has started surely goes on unfrozen with no word from its scheduler.
-const leastFence = 10 * time.Minute
+// leastFence returns for how long a part that has started surely goes on unfrozen with no word from its scheduler.
+// A short fence is about the node timeout, and a partner's may be the least that there is.
+func (w *workflow) leastFence(pt *part, nodeTimeout time.Duration) time.Duration {
+	const long = 10 * time.Minute
+	if w.spec.NoRequeue {
+		return long
+	} else if pt.link.remote() {
+		nodeTimeout = 0
+	}
+	return min(long, max(nodeTimeout, core.LeastShortTimeout)*99/100-core.SilenceShown)
+}
 
 // An epilogDebt is what the clusters owe one workflow, or a partner's guest.
 type epilogDebt struct {
@@ -169,7 +178,7 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	job, poll := d.row.Job, r.env.Now().Add(epilogPoll)
 	w, dying := r.live[job], r.dying[job]
 	if w != nil {
-		d.overBy = w.overBy()
+		d.overBy = w.overBy(r.site.Policy.NodeTimeout)
 	}
 	switch {
 	case d.overBy != 0 && r.env.Now() >= d.overBy && (w != nil || dying != nil && len(dying.Groups) > 0):
@@ -201,7 +210,7 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 
 // overBy returns when the time limit has surely ended all of an attempt that has had go, though some of it is out of touch, or else zero.
 // A piece that is silent for long is frozen, and may make that time up afterwards, so its limit proves nothing.
-func (w *workflow) overBy() core.Time {
+func (w *workflow) overBy(nodeTimeout time.Duration) core.Time {
 	if !w.begun() {
 		return 0
 	}
@@ -222,7 +231,7 @@ func (w *workflow) overBy() core.Time {
 				return 0 // Its cluster will say when it has ended.
 			}
 		}
-		if since < over.Add(-leastFence) || since != core.Never && slices.ContainsFunc(pt.wire.Pieces, outlivesNodes) {
+		if since < over.Add(-w.leastFence(pt, nodeTimeout)) || since != core.Never && slices.ContainsFunc(pt.wire.Pieces, outlivesNodes) {
 			return 0
 		}
 	}

@@ -16,6 +16,7 @@ const freezeNoticed = "a shell of it got no CPU in time to be frozen unawares"
 // A fence is the deadline at which a script is frozen, unless its scheduler has put it off.
 type fence struct {
 	agent.Fence
+	short agent.ShortFence
 	// granted is the scheduler's. At is earlier if another node of the job has a fence just before that.
 	granted core.Time
 	// thawed is when the script last went on, and checkAt when its processes are next stopped.
@@ -26,8 +27,11 @@ type fence struct {
 
 func firstFence(order *wire.StartShare) fence {
 	first := agent.FirstFence(order)
-	return fence{Fence: first, granted: first.At}
+	return fence{Fence: first, granted: first.At, short: agent.FirstShortFence(order)}
 }
+
+// due returns when the script is frozen, as things stand.
+func (f *fence) due() core.Time { return min(f.At, f.short.At) }
 
 // extend takes all that the scheduler has granted, which need not be news.
 func (f *fence) extend(grant agent.Fence) {
@@ -55,8 +59,8 @@ func (w *Watchdog) nearFence() core.Time {
 // freezeIfDue counts the script as frozen from its fence on. If the watchdog is late, as after
 // a pause, the script has not been running either.
 func (w *Watchdog) freezeIfDue() {
-	if w.state.FrozenAt == 0 && w.spawned && !w.settled() && w.now() >= w.fence.At {
-		w.state.FrozenAt, w.fence.checkAt = int64(w.fence.At), 0
+	if w.state.FrozenAt == 0 && w.spawned && !w.settled() && w.now() >= w.fence.due() {
+		w.state.FrozenAt, w.fence.checkAt = int64(w.fence.due()), 0
 		w.keepFrozen()
 		w.kernel.Publish()
 	}
@@ -65,7 +69,7 @@ func (w *Watchdog) freezeIfDue() {
 // keepFrozen stops a frozen script's processes, and returns when the fence next needs a look.
 func (w *Watchdog) keepFrozen() core.Time {
 	if w.state.FrozenAt == 0 {
-		return w.fence.At
+		return w.fence.due()
 	}
 	if now := w.now(); now >= w.fence.checkAt {
 		all, noticed := w.kernel.Freeze()
@@ -80,21 +84,27 @@ func (w *Watchdog) keepFrozen() core.Time {
 }
 
 // renew puts the fence off, and thaws the script if that is now ahead of it.
-func (w *Watchdog) renew(granted agent.Fence) {
+func (w *Watchdog) renew(granted agent.Fence, short agent.ShortGrant) {
 	if w.settled() {
 		if w.state.FrozenAt == 0 && w.InGrace() {
-			w.fence.extend(granted) // Its grace goes on.
+			w.extendFence(granted, short) // Its grace goes on.
 		}
 		return
 	}
 	if now := w.now(); granted.At > w.fence.granted && now >= w.nearFence() {
 		w.fence.reprieved = now
 	}
-	w.fence.extend(granted)
-	if now := w.now(); w.state.FrozenAt != 0 && now < w.fence.At {
+	w.extendFence(granted, short)
+	if now := w.now(); w.state.FrozenAt != 0 && now < w.fence.due() {
 		w.kernel.Thaw()
 		agent.Unfreeze(w.state, now)
 		w.fence.thawed = now
+		w.kernel.Publish()
+	}
+}
+
+func (w *Watchdog) extendFence(granted agent.Fence, short agent.ShortGrant) {
+	if w.fence.extend(granted); w.fence.short.Take(short, w.now(), w.state) {
 		w.kernel.Publish()
 	}
 }

@@ -56,7 +56,7 @@ func (w *Watchdog) limit() core.Time {
 // moveDeadline keeps the kernel's just past the limit. Past the fence, time no longer counts.
 func (w *Watchdog) moveDeadline() {
 	at := core.Never
-	if limit := w.limit(); w.state.Ran && limit < w.fence.At {
+	if limit := w.limit(); w.state.Ran && limit < w.fence.due() {
 		at = limit.Add(jobspec.Simultaneous) + 1
 	}
 	w.kernel.SetDeadline(at)

@@ -49,7 +49,7 @@ func (w *Watchdog) completedByItself() bool {
 
 func (w *Watchdog) endOfSlurmsTurn() core.Time {
 	cutoff, _ := w.cutoff()
-	return min(w.now().Add(SlurmsTurn), w.fence.At, cutoff)
+	return min(w.now().Add(SlurmsTurn), w.fence.due(), cutoff)
 }
 
 // blameAfterSlurmsTurn is for a script that has failed.

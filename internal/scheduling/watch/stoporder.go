@@ -24,7 +24,7 @@ func (w *Watchdog) terminateBy() core.Time {
 	if w.unneeded {
 		return 0
 	}
-	return agent.TerminateBy(w.order, w.state, min(w.killAt, w.fence.At))
+	return agent.TerminateBy(w.order, w.state, min(w.killAt, w.fence.due()))
 }
 
 // awaitOthers returns when it must next look.
@@ -42,7 +42,7 @@ func (w *Watchdog) signalStop() {
 	if w.state.OutOfMemory = w.state.Ran && outOfMemory; !w.state.Ready {
 		w.state.LastWords = lastWords
 	}
-	if w.now() < w.fence.At {
+	if w.now() < w.fence.due() {
 		w.terminate()
 	}
 }

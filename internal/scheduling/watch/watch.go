@@ -72,7 +72,7 @@ func (w *Watchdog) Running() bool {
 }
 
 // InGrace reports whether what has been told to stop may still run.
-func (w *Watchdog) InGrace() bool { return w.now() < min(w.killAt, w.fence.At) }
+func (w *Watchdog) InGrace() bool { return w.now() < min(w.killAt, w.fence.due()) }
 
 // StandsBy reports whether a share runs no script, but the commands of one that
 // runs elsewhere: on another of the piece's agents, or in piece 0 of a hetjob.
@@ -95,8 +95,8 @@ func (w *Watchdog) Advance() core.Time {
 		w.finish()
 	case w.spawned && !w.settled():
 		return min(w.enforce(), w.coordinate(), w.warn(), w.shareTiming())
-	case w.spawned && now < min(w.killAt, w.fence.At):
-		return min(w.announce(), w.killAt, w.fence.At)
+	case w.spawned && now < min(w.killAt, w.fence.due()):
+		return min(w.announce(), w.killAt, w.fence.due())
 	case w.spawned:
 		w.announce()
 		w.kernel.Kill()
@@ -131,7 +131,7 @@ func (w *Watchdog) enforce() core.Time {
 	if w.hasExited() {
 		return core.Never
 	}
-	if cutoff, _ := w.cutoff(); w.fence.At < cutoff {
+	if cutoff, _ := w.cutoff(); w.fence.due() < cutoff {
 		w.freezeIfDue()
 	}
 	cutoff, outcome := w.cutoff()

@@ -3,6 +3,8 @@ package watchdog
 import (
 	"syscall"
 
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/lineage"
 )
 
@@ -12,7 +14,7 @@ func (w *handle) freezeInItsStead() {
 	w.mu.Lock()
 	asked := w.request
 	w.mu.Unlock()
-	if passed := asked.AtOnce || asked.Fence.At != 0 && Now() >= asked.Fence.At; !passed {
+	if passed := asked.AtOnce || asked.Fence.At != 0 && Now() >= asked.Fence.At || w.passedShortFence(asked.Short); !passed {
 		return
 	}
 	report := w.read()
@@ -34,4 +36,13 @@ func (w *handle) freezeInItsStead() {
 func (w *handle) hasStalled() bool {
 	sign := w.folder.lastHeartbeat()
 	return sign != 0 && Now().Sub(sign) > heartbeatEvery
+}
+
+// passedShortFence errs on the late side. A watchdog that did not find the fence passed too would never thaw the script.
+func (w *handle) passedShortFence(asked agent.ShortGrant) bool {
+	terms := w.spec.Order.GetShortFence()
+	if terms == nil || Now() < max(asked.Renewed, asked.Vouched, w.folder.lastHeartbeat().Add(heartbeatEvery)+core.Time(terms.Span)) {
+		return false
+	}
+	return agent.IsOn(max(terms.Turn, w.read().GetState().GetTurn()))
 }

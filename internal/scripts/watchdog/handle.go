@@ -147,7 +147,7 @@ func (w *handle) follow() {
 				w.mu.Lock()
 				latest := w.request
 				w.mu.Unlock()
-				_ = writeRequest(requests, latest) // It fails only once the watchdog is gone.
+				_ = writeRequest(requests, latest, w.spec.Order) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:

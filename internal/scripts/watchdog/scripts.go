@@ -22,7 +22,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/step"
 )
@@ -238,7 +237,7 @@ func (s *Scripts) Extend(order *wire.ExtendShare) {
 
 // Renew puts a script's fence off, and thaws it if it is frozen.
 func (s *Scripts) Renew(renewal *wire.Renewal) {
-	s.handles[renewal.Share].ask(watch.Request{Fence: agent.Granted(renewal)})
+	s.handles[renewal.Share].ask(watch.Renewing(renewal))
 }
 
 // Kill asks for a script to be stopped, or never started.

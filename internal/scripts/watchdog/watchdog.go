@@ -99,7 +99,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	go w.followLimit(prolonged)
 	go func() {
 		for {
-			next, err := readRequest(requests)
+			next, err := readRequest(requests, w.order)
 			if err != nil {
 				return
 			}

@@ -62,12 +62,15 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 	}
 	sick := d.checkAfterBoot(ctx, chores)
 	var stateMachine *agent.Agent
-	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.StateMachine {
+	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.AgentEnv) core.StateMachine {
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
 		if copier, copies := scripts.(agent.Copier); copies {
 			stateMachine.SetCopier(copier)
+		}
+		if !d.hooks.faults().NoArbiters {
+			stateMachine.UseArbiters(env, d.Site.Group(d.Addr.Group), d.Addr.Agent)
 		}
 		if !d.guest {
 			d.keepProgress(ctx, stateMachine)

@@ -165,9 +165,13 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.network, err = transport.New(transport.Config{
+	network := transport.Config{
 		Site: d.Site, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
-	})
+	}
+	if d.Addr.Agent != 0 && !d.guest {
+		network.KeptAddresses, network.KeepAddresses = d.keptAddresses(ctx)
+	}
+	d.network, err = transport.New(network)
 	if err != nil {
 		return err
 	}

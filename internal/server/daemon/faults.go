@@ -29,6 +29,8 @@ type Faults struct {
 	Prologs []Prolog
 	// Simulated has the process run none of the admin's programs. It must be there from the start.
 	Simulated bool
+	// NoArbiters has an agent do without short fences, as if it could reach no other. The same holds for it.
+	NoArbiters bool
 	// Paused stops the loop of an agent that shares its process, and so cannot be sent a signal.
 	Paused bool
 }

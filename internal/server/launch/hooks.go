@@ -28,7 +28,7 @@ func (h hookedFaults) faults() daemon.Faults {
 	for _, f := range h {
 		sum.Skew += f.Skew
 		sum.Boots += f.Boots
-		sum.Simulated = sum.Simulated || f.Simulated
+		sum.Simulated, sum.NoArbiters = sum.Simulated || f.Simulated, sum.NoArbiters || f.NoArbiters
 		sum.Islands = append(sum.Islands, f.Islands...)
 		sum.Prologs = append(sum.Prologs, f.Prologs...)
 		for how, nodes := range f.Sick {

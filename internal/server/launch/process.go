@@ -54,7 +54,8 @@ type life struct {
 }
 
 func newProcess(s *Site, addr core.Addr) *process {
-	return &process{site: s, addr: addr, host: s.hostOf(addr), folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset, Simulated: s.options.Simulated}}}
+	always := hookedFaults{{Skew: s.options.WallOffset, Simulated: s.options.Simulated, NoArbiters: s.options.NoArbiters}}
+	return &process{site: s, addr: addr, host: s.hostOf(addr), folder: s.Folder.Process(s.Config, addr), hooked: always}
 }
 
 func (p *process) locked(act func(*process) error) error {

@@ -36,6 +36,8 @@ type Options struct {
 	Test bool
 	// Simulated has a test's site run none of the admin's programs.
 	Simulated bool
+	// NoArbiters has the work of its silent machines wait for the long fence.
+	NoArbiters bool
 	// Disposable means that the site will never be resumed, so it leaves no claim on its ports.
 	Disposable bool
 	// AgentsPerProcess, if it is over 1, has that many of a test's agents share each process.

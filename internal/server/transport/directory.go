@@ -3,6 +3,8 @@ package transport
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"sync"
 
 	"tutti/internal/contract/core"
@@ -19,10 +21,12 @@ const MemberProtocol = Protocol + "-member"
 // maxAddress is more than any IP address and port take.
 const maxAddress = 128
 
-// An addressBook has where relays listen, by their numbers.
+// An addressBook has where relays and arbiters listen, by their numbers.
 type addressBook struct {
 	mu        sync.Mutex
 	addresses map[int]string
+	// keep, if it is set, is given them all after each change.
+	keep func(map[int]string)
 }
 
 // set reports whether the address is news.
@@ -35,7 +39,9 @@ func (b *addressBook) set(relay int, address string) bool {
 	if b.addresses == nil {
 		b.addresses = map[int]string{}
 	}
-	b.addresses[relay] = address
+	if b.addresses[relay] = address; b.keep != nil {
+		b.keep(maps.Clone(b.addresses))
+	}
 	return true
 }
 
@@ -54,16 +60,28 @@ func (b *addressBook) list(relays []int) (list []*wire.RelayAddress) {
 	return list
 }
 
-// welcomeAgent answers a Join, and tells those of a block who are connected of a relay that has moved.
+// listeners returns the agents whose addresses one needs, or passes on: its block's relays and its district's arbiters.
+func (t *Transport) listeners(agent int) []int {
+	all := t.cluster.DistrictOf(agent).Arbiters
+	if t.cluster.Relayed() {
+		all = append(all, t.cluster.BlockOf(agent).Relays...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func (t *Transport) listens(agent int) bool { return slices.Contains(t.listeners(agent), agent) }
+
+// welcomeAgent answers a Join, and tells those of a district who are connected of a relay or arbiter that has moved.
 func (t *Transport) welcomeAgent(l *link, join *wire.Join) {
-	block := t.cluster.BlockOf(l.peer.Agent)
+	known := t.listeners(l.peer.Agent)
 	digest := sha256.Sum256(t.secret)
 	directory := func(key []byte) *wire.Envelope {
 		return wrapDirectory(&wire.Directory{
-			Replica: uint32(t.self.Replica), Issuer: binary.BigEndian.Uint64(digest[:]), Relays: t.relays.list(block.Relays), Key: key,
+			Replica: uint32(t.self.Replica), Issuer: binary.BigEndian.Uint64(digest[:]), Relays: t.relays.list(known), Key: key,
 		})
 	}
-	moved := block.IsRelay(l.peer.Agent) && t.relays.set(l.peer.Agent, join.Address)
+	moved := slices.Contains(known, l.peer.Agent) && t.relays.set(l.peer.Agent, join.Address)
 	l.mu.Lock()
 	// The key is read first, so that it cannot be of a generation that has revoked this connection's credential.
 	if key := t.keyOf(l.peer); l.conn != nil && t.Credential.Revoked.Check(l.conn.id) == nil {
@@ -71,8 +89,8 @@ func (t *Transport) welcomeAgent(l *link, join *wire.Join) {
 	}
 	l.mu.Unlock()
 	if moved {
-		news := directory(nil)
-		for agent := block.First; agent <= block.Last; agent++ {
+		news, district := directory(nil), t.cluster.DistrictOf(l.peer.Agent)
+		for agent := district.First; agent <= district.Last; agent++ {
 			t.Send(t.agent(agent), news)
 		}
 	}

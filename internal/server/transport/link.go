@@ -21,8 +21,8 @@ const (
 	maxQueued = 4096
 	// deadAfter is how long a peer's kernel may leave data or a probe unanswered.
 	deadAfter = 3 * time.Second
-	// The kernel probes a connection that has been idle for probeIdle. In a cluster with relays, where
-	// each agent has spare ones that are always idle, it waits for spareIdle.
+	// The kernel probes a connection that has been idle for probeIdle. Between agents, and in a cluster
+	// with relays, where each agent has spare ones that are always idle, it waits for spareIdle.
 	probeIdle = time.Second
 	spareIdle = 30 * time.Second
 	// lingerFor bounds how long Close waits for envelopes to be written.
@@ -100,10 +100,10 @@ func (t *Transport) attach(l *link, c *connection) error {
 		l.enqueue(placement)
 	}
 	switch {
-	case t.member == nil:
+	case t.self.Agent == 0:
 	case l.peer.Agent == 0:
 		l.enqueue(t.join(c.Conn))
-	case t.member.relay != nil:
+	case t.isRelay():
 		t.tellDirectory(l)
 	}
 	return nil
@@ -150,7 +150,7 @@ func (t *Transport) detectDeath(l *link, conn *net.TCPConn) error {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
 	})
 	idle := probeIdle
-	if t.self.Agent+l.peer.Agent != 0 && t.cluster.Relayed() {
+	if t.self.Agent+l.peer.Agent != 0 && t.cluster.Relayed() || t.self.Agent != 0 && l.peer.Agent != 0 {
 		idle = spareIdle
 	}
 	return errors.Join(controlErr, err,

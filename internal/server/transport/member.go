@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,8 +32,6 @@ var errVisitOver = errors.New("the visit is over")
 // A member is an agent's state in such a cluster.
 type member struct {
 	block site.Block
-	// relay is nil unless this agent is one.
-	relay *relayPort
 	rota  *rota
 
 	mu sync.Mutex
@@ -42,20 +41,10 @@ type member struct {
 	settledAt, visitUntil time.Time
 }
 
-// startMember begins dialling for an agent of a cluster that has relays.
-func (t *Transport) startMember() {
-	for peer, l := range t.links {
-		switch {
-		case !t.dials(t.self, peer):
-		case peer.Agent != 0:
-			t.dialers.Go(func() { t.keepAttached(l) })
-		case t.member.relay != nil:
-			t.dialers.Go(func() { t.keepDialling(l) })
-		default:
-			t.dialers.Go(func() { t.keepVisiting(l) })
-		}
-	}
-}
+// visits reports whether this is a member that has no lasting connections to the replicas. One that listens has, so that they know where.
+func (t *Transport) visits() bool { return t.member != nil && t.port == nil }
+
+func (t *Transport) isRelay() bool { return t.member != nil && t.member.block.IsRelay(t.self.Agent) }
 
 func around(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
 
@@ -105,7 +94,7 @@ func (t *Transport) dialOnce(l *link, address string) (*connection, error) {
 	return c, err
 }
 
-// keepAttached keeps a connection to a relay.
+// keepAttached keeps a connection to a relay or an arbiter.
 func (t *Transport) keepAttached(l *link) {
 	pause, failed := redialEvery, false
 	for wait := time.Duration(0); t.rest(wait, l.nudge); {
@@ -118,7 +107,7 @@ func (t *Transport) keepAttached(l *link) {
 		if err == nil {
 			pause = redialEvery
 		} else if !failed && t.ctx.Err() == nil {
-			t.Log.Warn("cannot reach a relay", "peer", t.name(l), "address", address, "error", err)
+			t.Log.Warn("cannot reach a relay or arbiter", "peer", t.name(l), "address", address, "error", err)
 		}
 		wait, pause, failed = around(pause), min(2*pause, mostRelayPause), err != nil
 	}
@@ -187,7 +176,7 @@ func (t *Transport) replica(number int) core.Addr {
 // join returns the first thing that an agent says to a replica.
 func (t *Transport) join(conn *tls.Conn) *wire.Envelope {
 	join := &wire.Join{}
-	if t.member.relay != nil {
+	if t.port != nil {
 		join.Address = t.listenBeside(conn)
 	}
 	return &wire.Envelope{Body: &wire.Envelope_Join{Join: join}}
@@ -196,17 +185,12 @@ func (t *Transport) join(conn *tls.Conn) *wire.Envelope {
 // learn takes a directory from a replica, or from a relay, which has no key to give.
 func (t *Transport) learn(l *link, c *connection, d *wire.Directory) error {
 	m, replica := t.member, t.links[t.replica(int(d.Replica))]
-	if replica == nil || l != replica && (m.relay != nil || !m.block.IsRelay(l.peer.Agent)) {
+	if replica == nil || l != replica && (!t.visits() || !m.block.IsRelay(l.peer.Agent)) {
 		return nil
 	}
-	news := false
-	for _, entry := range d.Relays {
-		if relay := t.links[t.agent(int(entry.Agent))]; m.block.IsRelay(int(entry.Agent)) && t.relays.set(int(entry.Agent), entry.Address) {
-			news = true
-			if relay != nil {
-				relay.wakeDialler()
-			}
-		}
+	news := t.learnAddresses(d.Relays)
+	if m == nil {
+		return nil
 	}
 	keyed := l == replica && d.Key != nil
 	if keyed {
@@ -220,15 +204,29 @@ func (t *Transport) learn(l *link, c *connection, d *wire.Directory) error {
 	}
 	news = m.noteIssuer(d, keyed) || news
 	switch {
-	case m.relay != nil && news:
+	case t.isRelay() && news:
 		t.passOnDirectory()
-	case m.relay != nil:
+	case t.port != nil:
 	case keyed:
 		t.leaveWhenDone(c)
 	case news:
 		replica.wakeDialler()
 	}
 	return nil
+}
+
+// learnAddresses reports whether any was news.
+func (t *Transport) learnAddresses(entries []*wire.RelayAddress) (news bool) {
+	known := t.listeners(t.self.Agent)
+	for _, entry := range entries {
+		if slices.Contains(known, int(entry.Agent)) && t.relays.set(int(entry.Agent), entry.Address) {
+			news = true
+			if l := t.links[t.agent(int(entry.Agent))]; l != nil {
+				l.wakeDialler()
+			}
+		}
+	}
+	return news
 }
 
 // holdKeys refuses those of a replica that has just been revoked.

@@ -57,7 +57,7 @@ func (t *Transport) awaitAddress(l *link) string {
 // ownPlacement returns what to tell a peer of this process's group, or nil. Of agents, only relays tell their blocks.
 func (t *Transport) ownPlacement(peer core.Addr) *wire.Envelope {
 	p, _ := t.placement(t.self.Group)
-	if p.Number == 0 || t.self.Agent != 0 && (peer.Agent == 0 || t.member.relay == nil) {
+	if p.Number == 0 || t.self.Agent != 0 && (peer.Agent == 0 || !t.isRelay()) {
 		return nil
 	}
 	return &wire.Envelope{Body: &wire.Envelope_Placement{Placement: p}}
@@ -71,7 +71,7 @@ func (t *Transport) takePlacement(from core.Addr, p *wire.Placement) {
 	}
 	if from.Agent != 0 {
 		// A relay could misdirect its block, so its word is only a reason to ask the replicas.
-		if t.member != nil && t.member.relay == nil {
+		if t.visits() {
 			t.visitReplicas()
 		}
 		return

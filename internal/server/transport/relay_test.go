@@ -22,7 +22,7 @@ const relayedCluster = `name = "test"
 name = "a"
 nodes_per_agent = 1
 agents_per_relay = 6
-nodes = [{names = "a[1-9]", cpus = 1, memory = "1G"}]
+nodes = [{names = "a[1-300]", cpus = 1, memory = "1G"}]
 `
 
 // An end is a transport with no process. A test passes its envelopes on by hand.
@@ -249,18 +249,19 @@ func TestNobodyElseCanPoseAsARelay(t *testing.T) {
 	}
 }
 
-func TestARelayTakesOnlyItsOwnBlock(t *testing.T) {
+func TestARelayTakesOnlyItsOwnBlockAndItsWards(t *testing.T) {
 	c := newChain(t)
 	for name, caller := range map[string]*pki.Credential{
-		"its own":       c.credential(agent(1, 5)),
-		"another block": c.credential(agent(1, 9)),
-		"a user":        must(pki.Parse(must(c.authority.IssueUser("root", true, time.Hour)))),
-		"a replica":     c.credential(replica(1, 2)),
+		"its own":          c.credential(agent(1, 5)),
+		"its ward":         c.credential(agent(1, 9)),
+		"another district": c.credential(agent(1, 299)),
+		"a user":           must(pki.Parse(must(c.authority.IssueUser("root", true, time.Hour)))),
+		"a replica":        c.credential(replica(1, 2)),
 	} {
 		conn := must(tls.Dial("tcp", c.three.relays.get(1), caller.RelayTLS(c.relay.self, func(pki.Identity) {})))
 		_, err := conn.Read(make([]byte, 1))
 		conn.Close()
-		if (err == nil) != (name == "its own") {
+		if (err == nil) != (name == "its own" || name == "its ward") {
 			t.Errorf("%s got %v", name, err)
 		}
 	}

@@ -13,7 +13,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +47,11 @@ type Config struct {
 	HungUp func(peer core.Addr)
 	// Learned is called, on any goroutine, when Credential.Revoked has grown.
 	Learned func()
-	Log     *slog.Logger
+	// KeptAddresses is where an agent's relays and arbiters listened when it last knew. KeepAddresses,
+	// if it is set, is called on any goroutine when that has changed.
+	KeptAddresses map[int]string
+	KeepAddresses func(map[int]string)
+	Log           *slog.Logger
 }
 
 // A Transport is safe for use by several goroutines.
@@ -74,6 +80,9 @@ type Transport struct {
 	crowd  crowd
 	// member is nil unless this is an agent of a cluster that has relays.
 	member *member
+	// district is an agent's, and port is nil unless that is a relay or an arbiter.
+	district site.District
+	port     *agentPort
 }
 
 // New starts dialling those peers that do not dial this process.
@@ -88,8 +97,11 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if self.Agent != 0 && t.cluster.Relayed() {
 		t.member = &member{block: t.cluster.BlockOf(self.Agent), rota: newRota(crowdAround(t.Site, t.Credential.Directory, self.Group)), issuers: map[int]uint64{}, held: map[int]uint64{}}
-		if t.member.block.IsRelay(self.Agent) {
-			t.member.relay = &relayPort{}
+	}
+	if self.Agent != 0 {
+		t.district, t.relays.addresses, t.relays.keep = t.cluster.DistrictOf(self.Agent), maps.Clone(config.KeptAddresses), config.KeepAddresses
+		if t.listens(self.Agent) {
+			t.port = &agentPort{}
 		}
 	}
 	var replicas, agents []*link
@@ -121,15 +133,19 @@ func New(config Config) (*Transport, error) {
 	if self.Agent == 0 && t.cluster != nil && t.cluster.Relayed() {
 		go t.deriveAll()
 	}
-	if t.member != nil {
-		t.startMember()
-		return t, nil
-	}
+	t.listenAsBefore()
 	for peer, l := range t.links {
-		if t.dials(self, peer) {
+		switch {
+		case !t.dials(self, peer):
+			if peer.Agent == 0 && t.ownPlacement(peer) != nil {
+				t.dialers.Go(func() { t.keepAnnouncing(l) })
+			}
+		case peer.Agent != 0:
+			t.dialers.Go(func() { t.keepAttached(l) })
+		case t.visits():
+			t.dialers.Go(func() { t.keepVisiting(l) })
+		default:
 			t.dialers.Go(func() { t.keepDialling(l) })
-		} else if peer.Agent == 0 && t.ownPlacement(peer) != nil {
-			t.dialers.Go(func() { t.keepAnnouncing(l) })
 		}
 	}
 	return t, nil
@@ -143,26 +159,32 @@ func (t *Transport) candidates() (addrs []core.Addr) {
 	if t.self.Agent == 0 {
 		return append(addrs, folder.Agents(t.Site, t.self.Group)...)
 	}
-	if t.member != nil {
-		for agent := t.member.block.First; agent <= t.member.block.Last; agent++ {
-			addrs = append(addrs, t.agent(agent))
-		}
+	for agent := t.district.First; agent <= t.district.Last; agent++ {
+		addrs = append(addrs, t.agent(agent))
 	}
 	return addrs
 }
 
 // dials reports whether from may open a connection to to. Agents dial their cluster's
-// replicas and their block's relays, and a cluster's replicas dial the parent's. Among
-// replicas, or relays, the higher number dials the lower. No other pair may talk.
+// replicas, their relays and their arbiters, and a cluster's replicas dial the parent's. Among
+// replicas, or agents that need each other, the higher number dials the lower. No other pair may talk.
 func (t *Transport) dials(from, to core.Addr) bool {
 	switch {
 	case to.Agent != 0:
-		return from.Agent != 0 && t.member.block.IsRelay(to.Agent) && (from.Agent > to.Agent || !t.member.block.IsRelay(from.Agent))
+		return from.Agent != 0 && t.needs(from.Agent, to.Agent) && (from.Agent > to.Agent || !t.needs(to.Agent, from.Agent))
 	case from.Group == to.Group:
 		return from.Agent != 0 || from.Replica > to.Replica
 	default:
 		return from.Agent == 0 && to.Group == core.ParentGroup
 	}
+}
+
+// needs reports whether another agent is one's relay or arbiter. Both are of this agent's district, and one of them is this agent.
+func (t *Transport) needs(agent, other int) bool {
+	if m := t.member; m != nil && m.block.Has(agent) && m.block.IsRelay(other) {
+		return true
+	}
+	return t.district.IsArbiter(other) && slices.Contains(t.district.ArbitersOf(agent), other)
 }
 
 // linkTo returns nil for a process that this one may not talk to.
@@ -181,7 +203,7 @@ func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
 	if l == nil {
 		return
 	}
-	if t.member != nil && t.member.relay == nil && to.Agent == 0 {
+	if t.visits() && to.Agent == 0 {
 		t.sendsToReplicas()
 	}
 	l.send(envelope)
@@ -239,7 +261,7 @@ func (t *Transport) deliver(l *link, c *connection, envelope *wire.Envelope) err
 			t.welcomeAgent(l, body.Join)
 		}
 	case *wire.Envelope_Directory:
-		if t.member != nil {
+		if t.self.Agent != 0 {
 			return t.learn(l, c, body.Directory)
 		}
 	default:

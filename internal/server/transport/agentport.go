@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -12,39 +13,55 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A relayPort is where a relay takes its block's connections. The kernel picks the
-// port, so no site need set one aside, and the replicas tell the block of it.
-type relayPort struct {
+// An agentPort is where a relay or an arbiter takes other agents' connections. The kernel picks
+// the port, so no site need set one aside, and the replicas tell the others of it.
+type agentPort struct {
 	mu       sync.Mutex
-	listener net.Listener
+	listener *net.TCPListener
 }
 
-// listenBeside returns the relay's address. It first listens on the one from which it has reached a replica.
+// listenAsBefore lets the others find an agent that has restarted, even while there is no replica to tell them.
+func (t *Transport) listenAsBefore() {
+	if address, err := netip.ParseAddrPort(t.relays.get(t.self.Agent)); t.port != nil && err == nil {
+		t.port.mu.Lock()
+		defer t.port.mu.Unlock()
+		_ = t.listen(net.TCPAddrFromAddrPort(address)) // If that is taken, it listens once it has reached a replica.
+	}
+}
+
+// listenBeside returns the agent's address, which is the one from which it has first reached a replica, or had before.
 func (t *Transport) listenBeside(conn *tls.Conn) string {
-	port := t.member.relay
-	port.mu.Lock()
-	defer port.mu.Unlock()
-	if port.listener == nil {
+	t.port.mu.Lock()
+	defer t.port.mu.Unlock()
+	if t.port.listener == nil {
 		local := *conn.LocalAddr().(*net.TCPAddr)
 		local.Port = 0
-		listener, err := net.ListenTCP("tcp", &local)
-		if err != nil {
-			t.Log.Warn("cannot listen as a relay", "error", err)
+		if err := t.listen(&local); err != nil {
+			t.Log.Warn("cannot listen for other agents", "error", err)
 			return ""
 		}
-		t.Log.Info("listening as a relay", "address", listener.Addr())
-		context.AfterFunc(t.ctx, func() { listener.Close() })
-		port.listener = listener
-		go t.acceptMembers(listener)
 	}
-	return port.listener.Addr().String()
+	return t.port.listener.Addr().String()
+}
+
+// listen is for a port that is locked.
+func (t *Transport) listen(address *net.TCPAddr) error {
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return err
+	}
+	t.Log.Info("listening for other agents", "address", listener.Addr())
+	context.AfterFunc(t.ctx, func() { listener.Close() })
+	t.port.listener = listener
+	go t.acceptMembers(listener)
+	return nil
 }
 
 func (t *Transport) acceptMembers(listener net.Listener) {
 	config := t.Credential.ServerTLS()
 	config.NextProtos = []string{MemberProtocol}
 	// Whoever can reach the port must not be able to take all the agent's descriptors.
-	strangers := semaphore.NewWeighted(int64(t.cluster.BlockSize()))
+	strangers := semaphore.NewWeighted(int64(t.district.Last - t.district.First + 1))
 	for strangers.Acquire(t.ctx, 1) == nil {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -71,7 +88,7 @@ func (t *Transport) acceptMembers(listener net.Listener) {
 // directories returns what a relay knows of each replica, without its own keys.
 func (t *Transport) directories() (all []*wire.Envelope) {
 	m := t.member
-	relays := t.relays.list(m.block.Relays)
+	relays := t.relays.list(t.listeners(t.self.Agent))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for replica, issuer := range m.issuers {

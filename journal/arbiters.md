@@ -1,0 +1,57 @@
+# Arbiters for a silent machine
+
+## The problem
+
+A workflow that lost a node in silence ran again after 728 s, and its other nodes idled meanwhile. The wait was the fence's: a machine cannot tell its own isolation from an outage of its schedulers, and ten minutes of outage must freeze nothing.
+The aim was `node_timeout` and 10 s.
+
+The first design called the other agents *witnesses*. The code has long used that word for an entry in the record of a benchmark, so these are *arbiters*.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A shorter fence | Every outage of the schedulers that is longer freezes the whole cluster |
+| Run again without waiting, as Slurm does | Two attempts can overlap |
+| Arbiters that save each refusal on disk | An agent may come back with an empty or old disk, and would vouch again |
+| Arbiters with no disk, which a scheduler must tell who is revoked | Modelled first, with no violation. But an arbiter that restarted in an outage was no use until its end, and the set needed a protocol for its changes |
+| Only arbiters renew, and always | The simplest. But a cut of nearly the node timeout costs nothing only with a renewal every 2 s or so, which by count triples a busy machine's messages behind relays |
+| **Heartbeats renew, arbiters stand in, and no vouch thaws** | Chosen |
+
+## The design
+
+A share has a *short fence* beside the long one, and its watchdog freezes it at the earlier. Heartbeats put the short one off. After 6 s without one the agent asks its arbiters, and a quorum's word counts too.
+
+**The step that made it small** was to let only the scheduler thaw. A machine that has once passed its short fence stays frozen, whatever its arbiters say later. So nobody needs to be revoked for good.
+The leader only has to find one moment at which no heartbeat and too few vouches were in force. It polls the arbiters for when they last vouched, and one that has restarted answers with its start.
+A poll also makes an arbiter refuse for 5 s, but no safety rests on that. This removed the saved revocation, the uninformed arbiter, and the confirmed read for its news.
+
+Polls begin when the session ends, and not when the machine is given up. So a machine that is cut off only from its schedulers costs one timeout, where the first design cost two.
+
+| Question | Answer |
+| --- | --- |
+| How long is the short fence? | The wait for a silent machine, less the allowance for a slow clock: 120.8 s by default. So it has surely passed at the moment when the machine is given up |
+| When does a heartbeat count? | Only within 3 s of the proposal of a write that has since committed. A leader with running jobs writes each 2.5 s anyway, so this costs no message |
+| What dates it? | The agent's own time, echoed. A relay's beat has no echo, so each says whether the leader had the answer to the one before, and counts from that one's arrival. Beats are numbered, since a paused relay can deliver old ones |
+| Does a new leader begin the wait again? | No. The time of the last heartbeat is saved with the silence, and heartbeats count only after an order in the same session, which waits for that row's deletion. It is site time, with the long fence's allowance for jumps |
+| Who are the arbiters? | Four of each 256 agents, far apart in the list of nodes. Two are relays already. A share keeps its own three, so there is no change of the set. Those that have been silent for the node timeout are left out |
+| What is a quorum of two? | One. A freeze in an outage is worse than a long wait, so the leader needs both |
+| What if too few can be reached? | The leader switches the short fence off, by a numbered turn. It is switched on again when they return, and counts once the watchdog has confirmed that |
+| `no_requeue`? | It has no short fence, since no attempt waits for it |
+
+We first meant to switch off by one long renewal, with no turns. A fence could then only grow, so after one machine of two had rebooted, the other's death would have cost 12 minutes for the next 12 minutes.
+
+## What it costs
+
+- A machine that is cut off, or whose agent is down, freezes its jobs after 2 minutes and not 12. A job that would have finished in between, and left a receipt, now runs again.
+- A paused machine meets the overlap of up to 1 s as it wakes (E3) after a pause of 2 minutes, and not 12. One whose clock stood still now runs on for at most 2 minutes if it reaches nobody.
+- In an outage, a machine that also loses its agent or two arbiters for the node timeout is frozen until the end. Agents keep each other's addresses and their own ports in a file, so a restart costs nothing.
+- Two arbiters, or a relay, that lie can keep a machine which is cut off from its schedulers running until its long fence. They need root on those nodes.
+- An arbiter that has been replaced while its old machine lives on, and still reaches the ward, could vouch unknown to the leader. The promise assumes one agent for each node.
+
+## What the model and the explorer say
+
+`model/arbiters.pml` has one to three arbiters, any number of restarts, sessions and leaders, and two changes of turn. It has no violation in 309,605 states, and each of its ten planted bugs is found.
+The first model kept absolute times and messages in flight, and did not end in 200 s. Delivering a vouch at once is the worst case for safety, so the messages went, and deadlines became the ticks that are left.
+
+The explorer's bit 39 adds what the model lacks: relays, drifting clocks, cuts in one direction, and a deposed leader that wakes beside the machine. It holds each run to the time bound, or to no freeze, where those are promised.
