@@ -105,7 +105,9 @@ func newSiteFor(t *testing.T, text string, life time.Duration) *site {
 // up starts the site of this file, until the test ends.
 func (s *site) up(text string) {
 	t := s.T
-	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: s.binary, Test: true}))(t)
+	// A test that shortens the node timeout looks at a lost attempt, whose fence must not pass while it does.
+	longFence := strings.Contains(text, "node_timeout") && !strings.Contains(text, withArbiters)
+	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: s.binary, Test: true, NoArbiters: longFence}))(t)
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())

@@ -59,7 +59,7 @@ func withSerialArray(t *testing.T, test func(s *stage, group string, task func(p
 	t.Helper()
 	for group, clusters := range map[string][]string{"a": {"a"}, parent: {"a", "b"}} {
 		t.Run(group, func(t *testing.T) {
-			s := replicated(t)
+			s := newStage(t, 8, longFence)
 			s.RunUntil(3)
 			spec := &tuttiv1.JobSpec{Limit: hour, Array: &tuttiv1.Array{Indices: "1-2", Throttle: 1}}
 			for _, cluster := range clusters {

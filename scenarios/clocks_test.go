@@ -73,7 +73,7 @@ func TestGuessedClockShortensNoTimeoutOrFence(t *testing.T) {
 		{"slow at the start", -hour, 30 * minute, 30*minute + 5, nil},
 	} {
 		cutOff := func(t *testing.T, length float64) (s *stage, cut float64) {
-			s = replicated(t)
+			s = newStage(t, 8, longFence)
 			for _, group := range append(c.others, "a") {
 				skew := fault(trace.Skew, group, trace.AllReplicas, 2*hour)
 				skew.By = c.by

@@ -25,7 +25,7 @@ func TestWithRoomAJobRunsAgainSoonAfterItsMachineIsDeclaredDead(t *testing.T) {
 		for _, after := range []float64{1, 15, 45, 122, 124, 5 * minute} {
 			for _, loses := range []string{"", "a", "parent"} {
 				t.Run(fmt.Sprint(name, " ", after, " s later ", loses), func(t *testing.T) {
-					s := machines(t)
+					s := firewalled(t)
 					s.send(0, job("j", "ann", hour, pieces...))
 					s.RunUntil(minute)
 					node := s.nodeOf("j", int(after)%2)
@@ -44,7 +44,7 @@ func TestWithRoomAJobRunsAgainSoonAfterItsMachineIsDeclaredDead(t *testing.T) {
 
 // The job's reserved start is at its fence, but its other nodes are not lent until then.
 func TestAJobWhoseMachineIsDeclaredDeadGoesBeforeThoseThatCameDuringItsFence(t *testing.T) {
-	s := machines(t)
+	s := firewalled(t)
 	s.send(0, ranked(1, job("j", "ann", hour, on("a", 3))))
 	s.RunUntil(minute)
 	node := s.nodeOf("j", 1)

@@ -40,7 +40,7 @@ func newSwitchboard(t *testing.T, nodes, perAgent int) *switchboard {
 		t.Fatal(err)
 	}
 	s := &switchboard{how: sim.Switching{Takes: switchTakes * time.Second, Works: true, Confirms: true}}
-	s.stage = stageOf(t, config, sim.Options{Full: true, Switching: func(nodes string) sim.Switching {
+	s.stage = stageOf(t, config, sim.Options{Full: true, Firewall: true, Switching: func(nodes string) sim.Switching {
 		s.began, s.nodes = append(s.began, s.Now()), append(s.nodes, nodes)
 		return s.how
 	}})

@@ -35,7 +35,7 @@ func TestAJobIsTriedAgainOnlyAsItsOwnerHasAsked(t *testing.T) {
 func TestAFailureThatIsHeardLateIsTriedAgainToo(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 1)}, "workflow": {on("a", 1), on("b", 1)}} {
 		t.Run(name, func(t *testing.T) {
-			s, line := machines(t), job("j", "ann", 30, pieces...)
+			s, line := firewalled(t), job("j", "ann", 30, pieces...)
 			line.Limit, line.Exit, line.RetryOn, line.Retries = hour, 75, []int32{75}, 1
 			s.send(1, line)
 			s.RunUntil(20)

@@ -29,6 +29,12 @@ const (
 // machines returns a stage with an agent for each node.
 func machines(t *testing.T) *stage { return newStage(t, 4, sim.Options{Full: true}) }
 
+// longFence is for tests of what happens while a job waits for that.
+var longFence = sim.Options{Full: true, Firewall: true}
+
+// firewalled is machines whose agents cannot reach their arbiters.
+func firewalled(t *testing.T) *stage { return newStage(t, 4, longFence) }
+
 // nodeOf returns one of the nodes of a job's first piece.
 func (s *stage) nodeOf(id string, index int) string {
 	s.t.Helper()
@@ -110,7 +116,7 @@ func TestAMachineDiesInALongWorkflow(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			s.send(0, job("w", "wendy", 4*hour, on("a", 2), on("b", 2)))
 			upset(s)
 			s.RunUntil(death)
@@ -137,7 +143,7 @@ func TestAMachineDiesInALongWorkflow(t *testing.T) {
 func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
 		t.Run(name, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			high := job("high", "ann", hour, pieces...)
 			high.Priority = 10
 			s.send(0, high)
@@ -157,7 +163,7 @@ func TestWhatFailsForWantOfADeadMachineIsNotBlamedAndKeepsItsRank(t *testing.T) 
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
 		for when, death := range map[string]float64{"at once": minute - 0.1, "once it is missed": 50} {
 			t.Run(name+" "+when, func(t *testing.T) {
-				s := machines(t)
+				s := firewalled(t)
 				high := job("high", "ann", minute, pieces...)
 				high.Exit, high.Limit, high.Priority = 1, hour, 10
 				s.send(0, high)
@@ -199,7 +205,7 @@ func TestWhatCompletesDuringASilenceDoesNotRunAgain(t *testing.T) {
 		{"job that has been requeued", 8 * minute, []trace.Piece{on("a", 2)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			j := job("j", "ann", 3, c.pieces...)
 			j.Limit = hour
 			s.send(5, j)
@@ -218,7 +224,7 @@ func TestWhatCompletesDuringASilenceDoesNotRunAgain(t *testing.T) {
 }
 
 func TestARequeuedWorkflowThatHadCompletedDoesNotRunAgain(t *testing.T) {
-	s := machines(t)
+	s := firewalled(t)
 	w := job("w", "wendy", 4*minute, on("a", 1), on("b", 1))
 	w.Limit = hour
 	s.send(0, w)
@@ -311,7 +317,7 @@ func TestADeadMachineIsChargedToItsLastWord(t *testing.T) {
 func TestAMachineThatIsCutOffForLongFreezesBeforeItsJobRunsAgain(t *testing.T) {
 	for _, how := range []string{trace.Isolate, trace.Pause} {
 		t.Run(how, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			s.send(0, job("j", "ann", 20*minute, on("a", 1)))
 			s.RunUntil(minute)
 			s.silence(how, s.nodeOf("j", 0), 20*minute)
@@ -415,7 +421,7 @@ func TestAPieceThatWaitsOutItsLimitBesideAFrozenPartnerHasNotTimedOut(t *testing
 func TestALeaderThatLosesMostOfItsAgentsSuspectsItself(t *testing.T) {
 	for name, length := range map[string]float64{"they return": 10 * minute, "they never do": 0} {
 		t.Run(name, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			s.send(0, job("j", "ann", 20*minute, on("a", 4)))
 			s.RunUntil(4 * minute)
 			if length == 0 {
@@ -460,7 +466,7 @@ func TestDependentsWaitForTheFence(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 1)}, "workflow": {on("a", 1), on("b", 1)}} {
 		for when, cancel := range map[string]float64{"unknown": 2 * minute, "requeued": 5 * minute} {
 			t.Run(name+" cancelled while "+when, func(t *testing.T) {
-				s := machines(t)
+				s := firewalled(t)
 				s.send(0, job("j", "ann", hour, pieces...))
 				s.RunUntil(minute)
 				s.silence(trace.Isolate, s.nodeOf("j", 0), hour)
@@ -517,7 +523,7 @@ func TestAReportThatIsStuckIsASilence(t *testing.T) {
 func TestSilenceIsCountedAfreshAfterAnOutage(t *testing.T) {
 	for _, how := range []string{trace.Kill, trace.Pause, trace.Isolate} {
 		t.Run(how, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			s.send(0, job("j", "ann", 10*minute, on("a", 1)))
 			s.RunUntil(minute)
 			s.silence(trace.Isolate, s.nodeOf("j", 0), 7*minute+30)

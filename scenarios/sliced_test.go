@@ -73,7 +73,7 @@ func TestAMachinesNameStandsForItsSlices(t *testing.T) {
 
 func TestASilentMachineIsSwitchedOffOnceForAllItsSlices(t *testing.T) {
 	var switched []string
-	s := slicedStage(t, sim.Options{Full: true, Switching: func(nodes string) sim.Switching {
+	s := slicedStage(t, sim.Options{Full: true, Firewall: true, Switching: func(nodes string) sim.Switching {
 		switched = append(switched, nodes)
 		return sim.Switching{Takes: time.Second, Works: true, Confirms: true}
 	}})

@@ -23,7 +23,7 @@ func TestACancelledTaskThatMayStillRunIsNotLetIn(t *testing.T) {
 		parent: {{Cluster: "a", Nodes: 1}, {Cluster: "b", Nodes: 1}},
 	} {
 		t.Run(group, func(t *testing.T) {
-			s := machines(t)
+			s := firewalled(t)
 			spec := &tuttiv1.JobSpec{Limit: hour, Pieces: pieces, Array: &tuttiv1.Array{Indices: "1-3", Throttle: 1}}
 			array := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
 			first, second, third := jobspec.TaskID(array, 0), jobspec.TaskID(array, 1), jobspec.TaskID(array, 2)

@@ -74,7 +74,7 @@ func (t *trial) inTurn(node string, first, next tenancy) bool {
 	own := t.agentOf(first.Note)
 	declared, _ := t.declared(own)
 	return first.Last <= next.Start+margin || agent != own &&
-		(t.during(frozen, own).touch(next.Start, next.Start) || t.during(out, own).cover(next.Start-fence, next.Start) || declared <= next.Start)
+		(t.during(frozen, own).touch(next.Start, next.Start) || t.mayBeFenced(first.job, own, next.Start) || declared <= next.Start)
 }
 
 func (t *trial) judgeAttempts(j *job) {

@@ -28,7 +28,7 @@ func (t *trial) judgeArray(o *order) {
 	for _, j := range o.jobs {
 		told := j.end.ID == j.end.Array+1000*uint64(j.end.Index+1)
 		for _, a := range j.attempts {
-			lives = append(lives, life{a, a.fenced(j.Limit)})
+			lives = append(lives, life{a, a.fenced(j)})
 			told = told && !slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Index != j.end.Index })
 		}
 		t.check(wholeArray, told, "%v has index %d", j, j.end.Index)
@@ -47,9 +47,12 @@ func (t *trial) judgeArray(o *order) {
 }
 
 // fenced is the first moment at which an attempt may have been given up, with its limit or its fence behind it, or never.
-func (a *attempt) fenced(limit float64) float64 {
+func (a *attempt) fenced(j *job) float64 {
 	givenUp := a.givenUp()
-	return max(givenUp, min(a.launch+limit, givenUp-nodeTimeout+fence))
+	if !j.NoRequeue {
+		return givenUp
+	}
+	return max(givenUp, min(a.launch+j.Limit, givenUp-nodeTimeout+fence))
 }
 
 // dependencyMet says whether the job that j awaits has ended, and in a way that meets the dependency.

@@ -47,7 +47,7 @@ func (t *trial) judgeScripts(j *job) {
 // judgeGrace allows a second for the signal to be noted, and for the last heartbeat.
 func (t *trial) judgeGrace(j *job, script *record.Note, act *record.Act) {
 	agent := t.agentOf(script)
-	fenced := t.during(out, agent).cover(script.Last-fence, script.Last)
+	fenced := t.mayBeFenced(j, agent, script.Last)
 	if script.Exit != nil || act == nil || fenced || act.Follow && script.Step != nil || t.during(unnoted, agent).touch(script.Start, script.Start) ||
 		union(t.during(lost, agent), t.during(frozen, agent)).touch(script.Last-grace, script.Last+1) {
 		return

@@ -11,7 +11,7 @@ var (
 	realDoubt  = newRule(truthful, "a job is shown as unknown only near a fault")
 	givesUp    = newRule(machines, "the rest of an attempt is dead 30 s after one of its nodes has been silent for 2 minutes")
 	runsSoon   = newRule(machines, "a lost job runs again, or is held in doubt, within 15 minutes, or within 30 s of its node being declared dead")
-	neverStood = newRule(machines, "no process stands still unless its machine does, or has had no word for ten minutes")
+	neverStood = newRule(machines, "no process stands still unless its machine does, or has had no word for ten minutes, or none for 2 minutes from schedulers or arbiters")
 )
 
 // The site's default figures, in seconds.
@@ -20,6 +20,8 @@ const (
 	// A machine may freeze its jobs after fence with no word, and they run again within rerun.
 	fence = 600
 	rerun = 900
+	// One that hears no arbiters either may do so after shortFence, unless they would not run again.
+	shortFence = nodeTimeout - 5
 	// By surelyFenced its scheduler knows that it has.
 	surelyFenced = 780
 	// An outage that lasts overlong, with its recovery, is longer than a job is promised to outlast.
@@ -164,8 +166,28 @@ func (t *trial) judgeSilence(j *job) {
 func (t *trial) judgeStanding(j *job, note *record.Note) {
 	agent := t.agentOf(note)
 	unheard := union(t.during(out, agent), t.during(out, groupOf(agent))).longer(overlong)
-	t.check(neverStood, note.Stood == 0 || union(t.during(frozen, agent), unheard).touch(note.Start, note.Last),
+	t.check(neverStood, note.Stood == 0 || union(t.during(frozen, agent), unheard, t.pastShortFence(j, agent)).touch(note.Start, note.Last),
 		"%v stood still for %.1f s on %s", j, note.Stood, note.Nodes[0])
+}
+
+// pastShortFence gives the times at which an agent may have gone so long with no word that it has frozen a job which
+// may run again. An outage of its schedulers is no such time, unless some agent of the cluster is away too.
+func (t *trial) pastShortFence(j *job, agent string) (all spans) {
+	if j.NoRequeue {
+		return nil
+	}
+	cluster := groupOf(agent)
+	for _, s := range union(t.during(out, agent), t.during(out, cluster)).longer(shortFence + recovery) {
+		if t.during(out, t.agents[cluster]...).touch(s.from, s.to) {
+			all = append(all, span{s.from + shortFence, s.to})
+		}
+	}
+	return all
+}
+
+// mayBeFenced reports whether an agent may have reached either fence of a job by some time.
+func (t *trial) mayBeFenced(j *job, agent string, at float64) bool {
+	return t.during(out, agent).cover(at-fence, at) || t.pastShortFence(j, agent).cover(at, at)
 }
 
 func (t *trial) judgeGivingUp(j *job, a *attempt, agent string, silence span) {

@@ -71,9 +71,13 @@ func TestWhatASilentMachineExcuses(t *testing.T) {
 		"an old attempt for longer":   {oneAttempt, false, func(f *forge) { f.loseMachine(record.Freeze, 950, 240, 900); f.Notes[2].Last = 951.1 }},
 		"an old attempt behind a cut": {oneAttempt, false, func(f *forge) { f.loseMachine(record.Cut, 950, 240, 900); f.Notes[2].Last = 901 }},
 
-		"a task that wakes past its limit":   {throttled, true, overtake(record.Freeze, 60, 246, 309, 309.9)},
-		"a task that wakes past its fence":   {throttled, true, overtake(record.Freeze, 3600, 850, 900, 900.9)},
-		"a task that wakes within both":      {throttled, false, overtake(record.Freeze, 3600, 246, 309, 309.9)},
+		"a task that wakes past its limit":       {throttled, true, overtake(record.Freeze, 60, 246, 309, 309.9)},
+		"a task that wakes past its fence":       {throttled, true, overtake(record.Freeze, 3600, 850, 900, 900.9)},
+		"a task that wakes past its short fence": {throttled, true, overtake(record.Freeze, 3600, 246, 309, 309.9)},
+		"one with no short fence that wakes within both": {throttled, false, func(f *forge) {
+			overtake(record.Freeze, 3600, 246, 309, 309.9)(f)
+			f.ask("array").NoRequeue = true
+		}},
 		"a task that wakes and runs on":      {throttled, false, overtake(record.Freeze, 60, 246, 309, 310.1)},
 		"a task behind a cut":                {throttled, false, overtake(record.Cut, 60, 246, 309, 246.5)},
 		"a task whose agent alone is paused": {throttled, false, overtake(record.Pause, 60, 246, 309, 246.5)},

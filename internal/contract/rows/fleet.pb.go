@@ -878,6 +878,8 @@ type FleetShare struct {
 	Arbiters  []int32 `protobuf:"varint,42,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
 	Turn      uint32  `protobuf:"varint,43,opt,name=turn,proto3" json:"turn,omitempty"`
 	TurnTaken bool    `protobuf:"varint,44,opt,name=turn_taken,json=turnTaken,proto3" json:"turn_taken,omitempty"`
+	// Unsought says that its fence was lifted while no machine could look for its receipt.
+	Unsought bool `protobuf:"varint,45,opt,name=unsought,proto3" json:"unsought,omitempty"`
 	// Bundle marks nodes of many agents, which have yet to be split into shares. No agent has been told of them.
 	Bundle bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Started says that it did. That is saved only once its agent may not be able to say so again.
@@ -1048,6 +1050,13 @@ func (x *FleetShare) GetTurn() uint32 {
 func (x *FleetShare) GetTurnTaken() bool {
 	if x != nil {
 		return x.TurnTaken
+	}
+	return false
+}
+
+func (x *FleetShare) GetUnsought() bool {
+	if x != nil {
+		return x.Unsought
 	}
 	return false
 }
@@ -1918,7 +1927,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa5\a\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xc1\a\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1937,7 +1946,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\barbiters\x18* \x03(\x05R\barbiters\x12\x12\n" +
 	"\x04turn\x18+ \x01(\rR\x04turn\x12\x1d\n" +
 	"\n" +
-	"turn_taken\x18, \x01(\bR\tturnTaken\x12\x16\n" +
+	"turn_taken\x18, \x01(\bR\tturnTaken\x12\x1a\n" +
+	"\bunsought\x18- \x01(\bR\bunsought\x12\x16\n" +
 	"\x06bundle\x182 \x01(\bR\x06bundle\x12\x18\n" +
 	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
 	"\astopped\x18[ \x01(\bR\astopped\x12\x1b\n" +

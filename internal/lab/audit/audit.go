@@ -26,6 +26,8 @@ const (
 	reconnection = 3
 	// defaultNodeTimeout is how long silent nodes are waited for, unless the site line says.
 	defaultNodeTimeout = 120
+	// leastShortFence is the shortest silence after which a machine freezes its jobs, whatever the node timeout.
+	leastShortFence = 15
 	// rerun is how soon after a machine's death its job runs again, on a site with room.
 	rerun = 15 * 60
 	// An outage of up to longOutage stops nothing that has run for longer than young.

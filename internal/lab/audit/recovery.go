@@ -172,11 +172,21 @@ func (h *history) checkFreezes(v *Verdict, j *job, a *attempt) {
 	}
 	for _, run := range a.runs {
 		for _, freeze := range run.Frozen {
-			if !h.faults.on(run).lasted(h.frozenAfter(j, run), freeze.From, freeze.From, down|silent, []string{run.Cluster}) {
+			if !h.faults.on(run).lasted(h.frozenAfter(j, run), freeze.From, freeze.From, down|silent, []string{run.Cluster}) && !h.reachedShortFence(j, run, freeze.From) {
 				v.blame(j, "was frozen at %v, though its nodes had had word in time", moment(freeze.From))
 			}
 		}
 	}
+}
+
+// reachedShortFence reports whether a run that may be requeued had, by some time, had no word from its scheduler for about the
+// node timeout, and perhaps none from its arbiters. An outage of the schedulers alone is no such case.
+func (h *history) reachedShortFence(j *job, run *record.Run, at float64) bool {
+	span, cluster := max(h.nodeTimeout, leastShortFence), []string{run.Cluster}
+	if j.submit.NoRequeue && j.onNodeLoss(run) == "" || !h.faults.on(run).lasted(span-lag, at, at, down|silent, cluster) {
+		return false
+	}
+	return slices.ContainsFunc(h.faults, func(o outage) bool { return o.does(silent, cluster) && o.from <= at && o.back+lag >= at-lag })
 }
 
 // checkRerun is for a job that had the site to itself, as far as it needed it.

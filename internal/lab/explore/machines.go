@@ -29,7 +29,7 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 	if err := r.prepare(r.drawMachines(), r.drawFailures, log); err != nil {
 		return nil, err
 	}
-	return r.play(sim.Options{Seed: seed, Full: true, Log: log}, func() {
+	return r.play(sim.Options{Seed: seed, Full: true, Log: log, Firewall: seed%2 == 1}, func() {
 		if seed%seedCycle >= fenceSeeds {
 			r.planFence()
 		}

@@ -14,7 +14,7 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// Seeds with this bit lose whole machines on clusters that have a power_off program.
+// Seeds with this bit lose whole machines on clusters that have a power_off program. That is needed only where no arbiter can be asked.
 const powerSeeds = 1 << 37
 
 // A switching is one run of that program.
@@ -41,7 +41,7 @@ func (r *run) playPower(seed uint64, log io.Writer) (*record.Record, error) {
 		return how
 	}
 	r.keptUp = true // An admin resumes the nodes that are still out.
-	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log, Switching: draw}, r.planGivingUp)
+	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log, Switching: draw, Firewall: seed%8 != 7}, r.planGivingUp)
 	for i := 0; played != nil && i < len(runs); i++ {
 		err = errors.Join(err, r.checkSwitching(played, runs[i]))
 	}
