@@ -55,3 +55,30 @@ A link is taken only if its target is clean and stays in the named path, and its
 
 [The tunnel](the-tunnel.md) is decrypted and encrypted again at four replicas, for 1.8 ms of CPU a megabyte at each. A transfer takes the same route, since that is the only one that firewalls must allow.
 But each hop leaves TLS once it has checked who calls, and the kernel splices the bytes. The two ends run TLS themselves, with a key that is made from the transfer's token.
+
+## Figures
+
+[The manual](../docs/performance.md#staging) has the table. The machine had a load of 130 to 240 on 32 cores throughout, so every figure that depends on CPU is poor and noisy. The two of `rsync` on a large file are from an earlier run on the same day.
+
+The kernel had no `netem`, and a proxy that delays bytes hides TCP's windows. So `benchmarks/longlink` delays packets in a TUN device. Eight plain streams then reach only 240 MB/s, since each may have 4 MB unacknowledged.
+
+- **A large file at 90 ms** has 87 to 89% of that. The difference is nearly all the start: by count, a try takes about eight round trips before its first block, for the call back, two TLS handshakes, the welcome and the list.
+- **Small files miss the goal.** For 100 MB that same start is half of the time. For 1 GB I have not found the cause. The likeliest is that one goroutine looks for each file before it is asked for, and that all are made in one folder.
+- **Loopback misses the goal,** at 280 to 390 MB/s. All processes together took 8.4 ms of CPU for each megabyte, and were given about 2.6 cores. The two ends take 5.4 ms, of which SHA-256 is 1.2, and the four replicas 3, against 7.2 for a tunnel's.
+  That would allow 1,000 MB/s on nine idle cores, which nobody has measured. One file in memory could be written at only 1,400.
+- **Promises** share no connection with the bytes, but they do share the link's queue. Two runs disagree on whether that matters.
+
+Tunnels do not use the spliced path yet. A pilot's call that a follower passes on, and a board that turns a call away, both assume TLS all the way.
+
+## What went wrong
+
+- **Buffers hid a gigabyte.** With leaders and agents killed six times in a copy of 3 GB, loopback carried about 1 GB more for each hop. I had thought that a cut loses only the blocks in hand. But where the receiver is the slowest, every socket on the way is full.
+  The receiver now asks for at most 64 MB at a time, or a 32nd of the whole. So a cut costs that much at worst, which is over a quarter of a transfer below 256 MB.
+
+A model that had not written the code found four more, each on real processes:
+
+- **An array was `completed` before its results were home.** Its state is a tally of its tasks, which read the withheld verdicts. My explorer had no arrays. It has now.
+- **A restore copied old results over newer files.** I had thought a repeated copy harmless, since it is for a new leader. After a restore, days may lie between. Such a copy is now left to `tutti fetch`.
+- **A machine that could not see the folder of submission made one,** and the job completed with nothing at home. Only the piece's folder is made now, and the other is looked for before the run.
+- **A paused receiver wrote over a finished job's files.** The third invariant holds only while the file is partial: the next try renames it, and the paused one still has it open. I had checked for a pause once for each block, and small files are nearly always between that check and their write.
+  The check now comes just before each write and rename. That leaves a pause between the check and its system call. A partial file for each try would close that for writes, but would make every resumption a copy, and open the same gap for renames.

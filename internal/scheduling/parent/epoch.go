@@ -75,6 +75,7 @@ func (p host) BeginEpoch() {
 		p.setSearch(&search{found: map[uint64][]*oldAttempt{}})
 	}
 	restoreCounter(&p.counter, true)
+	p.running.distrustResults()
 	p.env.Put(CounterKey, &p.counter)
 	row := &p.search.row
 	row.Before = core.JobID(core.ParentGroup, max(p.counter.Last, jobspec.NumberAt(p.env.Now()))+1)

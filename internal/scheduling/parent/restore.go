@@ -74,6 +74,8 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		value, err = partners.Restore(value)
 	case key.Table() == hosting.Table:
 		value, err = hosting.Restore(value, p.Taken)
+	case key.Table() == resultsTable:
+		value, err = restoreResults(value)
 	case key.Table() == searchTable:
 		return nil, false, nil
 	case lobby.Owns(key):

@@ -43,6 +43,25 @@ func (r *runner) loadResults(value []byte) error {
 	return err
 }
 
+func restoreResults(value []byte) ([]byte, error) {
+	row := &rows.ParentResults{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return nil, err
+	}
+	row.Restored = true
+	return proto.Marshal(row)
+}
+
+// distrustResults is restoreResults for a parent that finds that its data has gone back.
+func (r *runner) distrustResults() {
+	for _, id := range slices.Sorted(maps.Keys(r.staging.results)) {
+		res := r.staging.results[id]
+		res.row.Restored = true
+		r.env.Put(core.NumberKey(resultsTable, id), res.row)
+		r.beginResultsSoon(res)
+	}
+}
+
 // startStaging begins a leader's term.
 func (p *Parent) startStaging() {
 	for _, id := range slices.Sorted(maps.Keys(p.staging.inputs)) {
@@ -86,6 +105,10 @@ func (r *runner) addResults(row *rows.ParentResults) {
 
 func (r *runner) beginResultsSoon(res *results) {
 	r.timers.Set(&res.begin, r.env.Now(), func() {
+		if res.row.Restored {
+			r.settleResults(res, "the site was restored while they were being copied", tuttiv1.State_STATE_FAILED)
+			return
+		}
 		res.copies = r.resultsOfJob(r.stored(res.row.Job))
 		res.copies.begin(r.staging.queue, res.row.Id, func() { r.hearOfResults(res) })
 		r.hearOfResults(res)
@@ -108,7 +131,7 @@ func (r *runner) resultsOfJob(job *tuttiv1.Job) (all copies) {
 
 func (r *runner) hearOfResults(res *results) {
 	if res.copies.finished() {
-		r.settleResults(res, "")
+		r.settleResults(res, "", tuttiv1.State_STATE_FAILED)
 		return
 	}
 	if res.summary == nil {
@@ -122,8 +145,9 @@ func (r *runner) hearOfResults(res *results) {
 	}
 }
 
-// settleResults follows the last of the copies, or a cancel. A workflow whose end was withheld completes only if they all succeeded.
-func (r *runner) settleResults(res *results, cancelled string) {
+// settleResults follows the last of the copies, or ends them for some trouble. A workflow whose end was withheld completes
+// only if they all succeeded, and has the other state if not.
+func (r *runner) settleResults(res *results, trouble string, otherwise tuttiv1.State) {
 	id, job := res.row.Job, r.stored(res.row.Job)
 	r.timers.Stop(&res.begin)
 	res.copies.drop(r.staging.queue)
@@ -136,7 +160,7 @@ func (r *runner) settleResults(res *results, cancelled string) {
 		job.History = append(jobspec.Trim(job.History, 1, maxHistory-1), &tuttiv1.Event{At: r.env.Now().Seconds(), Text: text})
 	}
 	s.Staging = res.copies.sum()
-	s.Staging.Trouble = cancelled
+	s.Staging.Trouble = trouble
 	for _, t := range res.copies {
 		if why := t.Report.GetTrouble(); why != "" && s.Staging.Trouble == "" {
 			s.Staging.Trouble = "from " + t.Far.Cluster + ", " + cutShort(why)
@@ -151,9 +175,7 @@ func (r *runner) settleResults(res *results, cancelled string) {
 		note("its results are home: " + units.FormatBytes(s.Staging.Bytes))
 	} else {
 		if s.State == tuttiv1.State_STATE_COMPLETED && res.withholds() {
-			if s.State, s.Reason = tuttiv1.State_STATE_FAILED, "its run succeeded"; cancelled != "" {
-				s.State = tuttiv1.State_STATE_CANCELLED
-			}
+			s.State, s.Reason = otherwise, "its run succeeded"
 		}
 		s.Reason = withTrouble(id, s.Reason, s.Staging.Trouble)
 	}
@@ -172,7 +194,7 @@ func (r *runner) settleResults(res *results, cancelled string) {
 // cancelResults is the lobby's CancelFinished.
 func (r *runner) cancelResults(id uint64, reason string) {
 	if res := r.staging.results[id]; res != nil {
-		r.settleResults(res, "the copy was "+reason)
+		r.settleResults(res, "the copy was "+reason, tuttiv1.State_STATE_CANCELLED)
 	}
 }
 

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"io/fs"
@@ -24,6 +25,8 @@ type incoming struct {
 	entry   *wire.CopyFrame_Entry
 	to      *tree
 	partial string
+	// checkAwake comes just before each call that could change a file which another try has finished.
+	checkAwake func() error
 	// resumed counts the blocks that the partial file was long enough for.
 	resumed int64
 	// basis may be nil.
@@ -111,6 +114,9 @@ func (f *incoming) open() (_ *os.File, err error) {
 func (f *incoming) write(number int64, data []byte) error {
 	out, err := f.open()
 	if err == nil {
+		err = f.checkAwake()
+	}
+	if err == nil {
 		_, err = out.WriteAt(data, number*blockSize)
 	}
 	return err
@@ -161,7 +167,7 @@ func (f *incoming) finish(umask fs.FileMode) error {
 	if err == nil {
 		err = errors.Join(out.Chmod(mode), root.Chtimes(f.partial, time.Time{}, modified), synced(out))
 	}
-	if err != nil {
+	if err = cmp.Or(err, f.checkAwake()); err != nil {
 		return err
 	}
 	return root.Rename(f.partial, name)

@@ -91,8 +91,10 @@ func (r *receiver) admit() error {
 	if r.bytes.Store(total); r.Order.Limit != 0 && total > r.Order.Limit {
 		return fmt.Errorf("its %s are more than the %s that the host lets a guest's piece stage in", units.FormatBytes(total), units.FormatBytes(r.Order.Limit))
 	}
-	if err := os.MkdirAll(r.Dir, 0o777); err != nil {
-		return fmt.Errorf("cannot make %s: %w", r.unopened("").where, bare(err))
+	if r.Order.Home {
+		return nil
+	} else if err := os.MkdirAll(r.Dir, 0o777); err != nil {
+		return fmt.Errorf("cannot make the piece's working folder: %w", bare(err))
 	}
 	return nil
 }
@@ -223,7 +225,7 @@ func makeLink(root *os.Root, name, target, partial string) error {
 func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
 	e := r.list.entries[index]
 	to := r.trees[e.Path]
-	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e), left: blocksIn(e.Size)}
+	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e), checkAwake: r.checkAwake, left: blocksIn(e.Size)}
 	if !fresh && f.lookHere() {
 		r.done.Add(e.Size)
 		return nil
@@ -320,8 +322,6 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 		}
 		if sum := hashOf(block.Number, data); string(sum[:]) != string(block.Hash) {
 			return broken(errBadHash)
-		} else if err := r.checkAwake(); err != nil {
-			return err
 		}
 		if err := f.write(block.Number, data); errors.Is(err, fs.ErrNotExist) {
 			block.Changed = true // Its partial file or its folder has been removed.

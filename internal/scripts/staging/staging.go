@@ -11,12 +11,15 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +38,8 @@ const (
 	// Each end speaks once in beat, and gives the try up after hearing nothing for silence.
 	beat    = 500 * time.Millisecond
 	silence = 10 * time.Second
+	// A receiver that has not run for longestPause gives the try up too.
+	longestPause = 3 * time.Second
 )
 
 // An End is one side of a transfer.
@@ -100,10 +105,9 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	})
 	t.start(t.keepAlive)
 	t.start(func() error {
-		switch {
-		case e.Trouble != nil:
-			return e.Trouble
-		case e.Order.Sends:
+		if err := cmp.Or(e.Trouble, e.checkHome()); err != nil {
+			return err
+		} else if e.Order.Sends {
 			return t.send()
 		}
 		return t.receive(listings)
@@ -121,6 +125,14 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	hangUp()
 	t.workers.Wait()
 	return v.report
+}
+
+// checkHome fails on a machine that does not see the folder of submission. Making one there would hide the results from their owner.
+func (e End) checkHome() error {
+	if _, err := os.Stat(e.Dir); e.Order.Home && err != nil {
+		return fmt.Errorf("the machine that copies at this site cannot see the folder of submission: %w", bare(err))
+	}
+	return nil
 }
 
 // start runs some of the work. An error from it ends the try.
@@ -191,7 +203,7 @@ func (t *try) keepAlive() error {
 
 // checkAwake fails once this end has been paused for so long that another may have finished the transfer, and a script be using its files.
 func (t *try) checkAwake() error {
-	if time.Since(*t.spokeAt.Load()) >= silence {
+	if time.Since(*t.spokeAt.Load()) >= longestPause && !t.Order.Sends {
 		return broken(errors.New("this end was paused"))
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -48,7 +49,33 @@ func (r *rig) comingHome() *rig {
 	for _, order := range []*wire.CopyOrder{r.from.Order, r.to.Order} {
 		order.Results, order.Home, order.Script.Guest = true, !order.Sends, order.Sends
 	}
+	must(r.t, os.MkdirAll(r.to.Dir, 0o755))
 	return r
+}
+
+func TestAFolderOfSubmissionThatCannotBeSeenIsNeverMade(t *testing.T) {
+	before, after := newRig(t), newRig(t, "a").comingHome()
+	write(t, after.from.Dir, "a", 1, 0o644)
+	must(t, os.Remove(before.from.Dir), os.Remove(after.to.Dir))
+	before.fail("cannot see the folder of submission")
+	after.fail("cannot see the folder of submission")
+}
+
+func TestAReceiverThatWasPausedTouchesNoFileThatAnotherHasFinished(t *testing.T) {
+	r := newRig(t, "a")
+	write(t, r.from.Dir, "a", 5, 0o644)
+	to, err := r.from.openTree(r.from.Dir, "a", 0, false)
+	must(t, err)
+	defer to.root.Close()
+	paused := &try{End: r.to}
+	paused.spokeAt.Store(new(time.Now().Add(-longestPause)))
+	f := &incoming{entry: &wire.CopyFrame_Entry{Size: 5, Mode: 0o600}, to: to, partial: "partial", checkAwake: paused.checkAwake}
+	_, err = f.open()
+	must(t, err, to.root.Rename("partial", "a"), to.root.WriteFile("a", []byte("newer"), 0o644))
+	wrote, renamed := f.write(0, []byte("older")), errors.Join(to.root.WriteFile("partial", []byte("older"), 0o644), f.finish(0o077))
+	if data, _ := to.root.ReadFile("a"); wrote == nil || renamed == nil || string(data) != "newer" {
+		t.Errorf("the file has %q, after %v and %v", data, wrote, renamed)
+	}
 }
 
 type countedConn struct {
