@@ -66,3 +66,7 @@ These are single runs on Slurm 22.05 and OpenSSH 9.2, with each daemon in a netw
 | Slurm's own count of calls in 125 s of waiting | two `squeue`s, of three calls each |
 | A tunnel from one cluster through both `ssh` connections to the other, three times | 53, 76 and 87 MB/s, and a round trip of 3.5 to 4.2 ms |
 | The network is cut for 75 s, a piece ends meanwhile, and Slurm forgets its job | It completed once, within 25 s of the network's return |
+
+Tried once each, and not in the tests: a shared connection whose key had since been withdrawn, a laptop paused for 50 s, `~/.cache` removed under a running piece, staging both ways across an outage,
+a plain account with no `ssh`, a workflow across a plain account and root's bridge, and an Operator whose right is taken away. An Operator's own job and a plain account without `ssh` also ran on Slurm 24.11.
+Not tried: a real wide-area link, a home on NFS, or several login nodes behind one name.

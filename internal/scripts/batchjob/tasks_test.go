@@ -48,6 +48,19 @@ func TestAGuardKillsTheTasksThatSlurmHasLostAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestAGuardWithNoReservationKnowsItsTasksByItsPilotsName(t *testing.T) {
+	joinJob(t)
+	t.Setenv(reservationName, "")
+	t.Setenv(pilotName, rand.Text())
+	listAsStep(t, os.Getpid())
+	_, own := startTask(t, "exec env SLURM_STEP_ID=1 sh -c 'echo $$; exec sleep 600'")
+	_, other := startTask(t, "exec env SLURM_STEP_ID=1 "+pilotName+"="+rand.Text()+" sh -c 'echo $$; exec sleep 600'")
+	must(t, (&tasks{node: "ash1"}).killAll())
+	if isAlive(own) || !isAlive(other) {
+		t.Errorf("whether its own task lives is %t, and another cluster's %t", isAlive(own), isAlive(other))
+	}
+}
+
 func TestAGuardRemembersATaskWithNoVariablesWhoseParentHasEnded(t *testing.T) {
 	joinJob(t)
 	shell, orphan := startTask(t, `env -i sh -c 'echo $$; exec sleep 600'; :`)

@@ -17,8 +17,9 @@ import (
 
 // A cannedLogin is one on which the account is ann42, and has one job.
 type cannedLogin struct {
-	job   record
-	asked []string
+	job      record
+	settings string
+	asked    []string
 }
 
 func (*cannedLogin) Account() (*Account, error) { return &Account{Name: "ann42", UID: 42}, nil }
@@ -33,7 +34,7 @@ func (l *cannedLogin) Run(cmd Command) (said Result, _ error) {
 	line := cmd.Name + " " + strings.Join(cmd.Args, " ")
 	switch l.asked = append(l.asked, line); {
 	case strings.HasSuffix(line, "show config"):
-		said.Output = "Configuration data as of " + strconv.FormatInt(time.Now().Unix(), 10) + "\nSLURM_VERSION = 22.05.8\n"
+		said.Output = "Configuration data as of " + strconv.FormatInt(time.Now().Unix(), 10) + "\nSLURM_VERSION = 22.05.8\n" + l.settings
 	case strings.HasSuffix(line, "show partition"):
 		said.Output = "PartitionName=batch Default=YES State=UP Nodes=n1\n"
 	}
@@ -74,6 +75,14 @@ func TestPlainAccountAsksOnlyForItsOwnJobsWhileTheyWait(t *testing.T) {
 			t.Errorf("with a job that runs, it asked only %q", asked)
 		}
 	})
+}
+
+func TestPlainAccountIsToldThatItMayNotSeeTheNodes(t *testing.T) {
+	c, login := plainClient()
+	login.settings = "PrivateData = jobs,nodes\n"
+	if _, err := c.Scan(nil); err == nil || !strings.Contains(err.Error(), "PrivateData=nodes") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestPlainAccountServesOnlyItsOwner(t *testing.T) {
