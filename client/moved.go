@@ -45,6 +45,10 @@ func (s *scheduler) seekIfMoved(ctx context.Context, replica int, age time.Durat
 		defer s.seeking.Store(false)
 		ctx, cancel := context.WithTimeout(ctx, deadAfter)
 		defer cancel()
+		if s.answersWhereItWas(ctx) {
+			sleep(ctx, suspectAfter)
+			return
+		}
 		others := slices.DeleteFunc(slices.Clone(s.directory.schedulers()), func(other *scheduler) bool { return other == s })
 		var asking sync.WaitGroup
 		for _, other := range others[:min(len(others), mostAsked)] {
@@ -55,6 +59,23 @@ func (s *scheduler) seekIfMoved(ctx context.Context, replica int, age time.Durat
 		asking.Wait()
 		<-ctx.Done() // An outage is not met with a flood.
 	}()
+}
+
+// answersWhereItWas reports whether any replica does. Others may know them by addresses that suit this client less.
+func (s *scheduler) answersWhereItWas(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, suspectAfter)
+	defer cancel()
+	var answered atomic.Bool
+	var asking sync.WaitGroup
+	for _, address := range s.addresses() {
+		asking.Go(func() {
+			if _, err := s.fetchDirectory(ctx, address); err == nil {
+				answered.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return answered.Load()
 }
 
 // askWhere moves the scheduler to where a replica of another lists it, if it answers there.
