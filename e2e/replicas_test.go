@@ -109,3 +109,15 @@ func TestAReplicaOnANewMachineJoinsBeforeAnyOtherIsRestarted(t *testing.T) {
 	s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
 	s.stillRunning(job)
 }
+
+func TestALoneReplicasMachineThatGoesBackToBeforeAGrowthStops(t *testing.T) {
+	sh, s := newOperatedSite(t, withReplicas(1))
+	snapshot := machine{s, t.TempDir(), nil}
+	snapshot.copyFiles("site.toml", "roster.toml")
+	s.terminate("ash-replica-1")
+	check(t, os.CopyFS(filepath.Join(snapshot.dir, "processes", "ash-replica-1"), os.DirFS(string(s.process("ash-replica-1")))))
+	check(t, os.Chmod(filepath.Join(snapshot.dir, "processes", "ash-replica-1", "credential.pem"), 0o600))
+	sh.run(0, "restart", "--site", writeFile(t, "three.toml", withReplicas(3)))
+	s.terminate("ash-replica-1")
+	sh.shows(sh.run(1, "replica", "ash", "1", "--dir", snapshot.dir), "has gained replicas")
+}

@@ -32,6 +32,13 @@ Agents run as if their cluster had five replicas, and never reach those that do 
 We first had clients learn new addresses in memory only. On separate network namespaces we grew a site from one machine to three, and switched off the first. The schedulers went on, and every command failed, since each began from a credential that named only that machine.
 Clients now keep what they learn in a file beside the credential.
 
+A tester, which is a model, put a grown scheduler's first machine back to a snapshot from before the growth, site file and all (T53-5). It took itself for a group of one, and led beside the others.
+Its peers cannot simply refuse a replica with an older roster, since during a change by hand they rightly have the new one first. But an added replica has data only after the first has had the new file.
+So a lone replica now listens for a second before it starts, and stops whenever it hears such a one. If it can reach neither of the others, it sees exactly what a group of one would, so that is left under E9.
+
+The outside check's plan `demoted` first failed two rules on the time of answers, for 6 to 10 s after five leaders were cut off at once. The groups had elected others within 1.2 s.
+We read that as follows. In an earlier outage of over a second, the Go client had asked other schedulers where the silent one was, and moved to their proxies' addresses. It now asks only if none of its own addresses answers.
+
 ## Not built
 
 **Fewer replicas.** The log's part is the same as a demotion. But a replica must hear from the departing ones until that has committed, and by then its site file no longer has their addresses. It needs a call to the leader before the file changes.

@@ -53,7 +53,9 @@ type ReplicaMessage struct {
 	// Listed is how many replicas the group has in the sender's site file.
 	Listed uint64 `protobuf:"varint,16,opt,name=listed,proto3" json:"listed,omitempty"`
 	// Hears has the other replicas that a follower has heard of late.
-	Hears         []uint64 `protobuf:"varint,17,rep,packed,name=hears,proto3" json:"hears,omitempty"`
+	Hears []uint64 `protobuf:"varint,17,rep,packed,name=hears,proto3" json:"hears,omitempty"`
+	// Filled says that the sender has some of the group's data. Only replica 1 is told.
+	Filled        bool `protobuf:"varint,18,opt,name=filled,proto3" json:"filled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *ReplicaMessage) GetHears() []uint64 {
 		return x.Hears
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetFilled() bool {
+	if x != nil {
+		return x.Filled
+	}
+	return false
 }
 
 type isReplicaMessage_Body interface {
@@ -857,7 +866,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\xb9\x04\n" +
+	"tutti.wire\"\xd1\x04\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -877,7 +886,8 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x05brisk\x18\r \x01(\bR\x05brisk\x12\x14\n" +
 	"\x05acked\x18\x0f \x01(\x04R\x05acked\x12\x16\n" +
 	"\x06listed\x18\x10 \x01(\x04R\x06listed\x12\x14\n" +
-	"\x05hears\x18\x11 \x03(\x04R\x05hearsB\x06\n" +
+	"\x05hears\x18\x11 \x03(\x04R\x05hears\x12\x16\n" +
+	"\x06filled\x18\x12 \x01(\bR\x06filledB\x06\n" +
 	"\x04body\"\x87\x01\n" +
 	"\aMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x04R\x06voters\x12\x1a\n" +

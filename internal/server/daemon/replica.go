@@ -66,6 +66,10 @@ func (d *daemon) runReplica(ctx context.Context) error {
 		go func() { d.stop(d.hooks.follow(func(*Faults) {})) }()
 	}
 
+	if d.network.Lone() && !d.listenForOthers(ctx) {
+		return context.Cause(ctx)
+	}
+
 	// A disk that cannot be opened at the start is the operator's to look at. One
 	// that fails later, as by filling up, may mend, and meanwhile callers are told.
 	opened, err := d.liveOnce(ctx, api, d.TrustDisk)

@@ -72,7 +72,9 @@ type Transport struct {
 	dialers sync.WaitGroup
 
 	placements placements
-	moved      atomic.Pointer[func()]
+	// outgrown has room for one.
+	outgrown chan struct{}
+	moved    atomic.Pointer[func()]
 
 	relays addressBook
 	// secret and crowd are a replica's. It derives its agents' keys from the secret.
@@ -93,7 +95,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{Config: config, self: self, cluster: config.Site.Group(self.Group), links: map[core.Addr]*link{}, secret: secret}
-	t.placements.later = map[int]*wire.Placement{}
+	t.placements.later, t.outgrown = map[int]*wire.Placement{}, make(chan struct{}, 1)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if self.Agent != 0 && t.cluster.Relayed() {
 		t.member = &member{block: t.cluster.BlockOf(self.Agent), rota: newRota(crowdAround(t.Site, t.Credential.Directory, self.Group)), issuers: map[int]uint64{}, held: map[int]uint64{}}
@@ -224,6 +226,10 @@ func (t *Transport) Accept(conn *tls.Conn) {
 		t.dismiss(conn, id, []byte{welcome})
 	}
 	l := t.links[id.Addr]
+	if err == nil && !id.IsUser() && t.Lone() && id.Addr.Peer == t.self.Peer && id.Addr.Replica > 1 {
+		t.hearNewcomer(conn)
+		return
+	}
 	if err == nil && !id.IsUser() && l != nil && t.self.Agent == 0 && !t.dials(id.Addr, t.self) {
 		t.hearAnnouncement(l, conn)
 		return

@@ -269,6 +269,7 @@ func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
 		return
 	}
 	msg.Full, msg.WriteTime, msg.Listed = n.disk.full, int64(n.writeTime()), uint64(n.config.Replicas)
+	msg.Filled = to == 1 && !n.store.Empty()
 	if n.leadership != nil {
 		msg.Stall, msg.Brisk = int64(n.leadership.stall), n.leadership.stall == 0 && n.now() < n.leadership.tempo.briskUntil
 	} else {
