@@ -27,6 +27,20 @@ A group of one takes its terms from the date, and a group of three takes such a 
 Replicas tell their peers as they connect. One that has moved calls those that dial it, only to tell them. An agent behind a relay takes the relay's word only as a reason to ask a replica, since a relay could otherwise misdirect its whole block.
 Agents run as if their cluster had five replicas, and never reach those that do not exist. That left sessions, relays and detours as they were.
 
+## What it costs
+
+We ran each machine in a network namespace of its own, on a host that other tests crowded, and submitted a workflow every 0.5 s with the first credential. This is one run. All 105 workflows finished once, and one that ran throughout was not disturbed.
+
+| Step | Failed submissions | Slowest answer |
+| --- | --- | --- |
+| From one replica to three, which took 2.4 s | 0 | 0.29 s |
+| The first machine is switched off | 0 | 0.30 s |
+| Its replicas move to a new machine, and are ready 1.3 s after `grow` | 0 | 0.10 s |
+| From three to five, with one machine wiped midway | 0 | 1.16 s |
+| Two of the five are switched off | 0 | 0.46 s |
+
+`grow` itself waited 10 s for the dead machine to answer.
+
 ## What we got wrong
 
 We first had clients learn new addresses in memory only. On separate network namespaces we grew a site from one machine to three, and switched off the first. The schedulers went on, and every command failed, since each began from a credential that named only that machine.
@@ -37,7 +51,7 @@ Its peers cannot simply refuse a replica with an older roster, since during a ch
 So a lone replica now listens for a second before it starts, and stops whenever it hears such a one. If it can reach neither of the others, it sees exactly what a group of one would, so that is left under E9.
 
 The outside check's plan `demoted` first failed two rules on the time of answers, for 6 to 10 s after five leaders were cut off at once. The groups had elected others within 1.2 s.
-We read that as follows. In an earlier outage of over a second, the Go client had asked other schedulers where the silent one was, and moved to their proxies' addresses. It now asks only if none of its own addresses answers.
+We read that as follows. In an earlier outage of over a second, the Go client had asked other schedulers where the silent one was, and moved to their proxies' addresses. It now asks only if none of its own addresses answers, and the same plan and seed then passed. No smaller test shows the cause.
 
 ## Not built
 

@@ -69,6 +69,10 @@ Nothing is lost, and no flag is needed. So the trade is a cut that ends while an
 
 On real processes, with one machine switched off and a second rebooted, `reboot-with-one-machine-dead-stops-the-site.py` had a workflow accepted every 2 s as before, and its slowest answer took 0.97 s. The site used to stay down.
 
+The outside check's plan `demoted` made 65 faults beside 2,432 jobs and 37,713 calls, and no rule failed. Its first run found [a fault of the client's](adding-and-moving-replicas.md#what-we-got-wrong).
+
+A replica that has learnt of its own demotion cannot campaign, even with `--trust-disk`. So if both other disks are lost while it is catching up, only a backup is left.
+
 ## What is left of E40
 
 If B goes down before C has been demoted, B still waits for C. Suppose that it did not. In one world B's disk is sound. In another it is old, and B and C had elected C and committed a job while A was cut off.
