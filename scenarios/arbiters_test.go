@@ -145,3 +145,21 @@ func TestTheFirstMachineToReturnLooksForReceiptsBeforeItTakesWork(t *testing.T) 
 		})
 	}
 }
+
+// The rack has an arbiter and two relays of its district, and one job spans two districts.
+func TestTheWorkOfARackThatDiesRunsAgainAtTheNodeTimeout(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("stage.toml", []byte("name = 'stage'\n[policy]\nnode_timeout = '30s'\n[[cluster]]\nname = 'a'\nnodes_per_agent = 1\n"+
+		"agents_per_relay = 256\n[[cluster.nodes]]\nnames = 'a[1-400]'\ncpus = 1\nmemory = '1G'\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{Full: true})
+	s.send(0, limited(hour, job("narrow", "ann", minute, on("a", 8))))
+	s.send(1, limited(hour, job("wide", "ann", minute, on("a", 300))))
+	s.RunUntil(10)
+	s.silence(trace.Die, "a[1-32]", 0)
+	r := s.finish(55)
+	r.wantRerun("narrow", 40, 40+rerunSlack)
+	r.wantRerun("wide", 40, 40+rerunSlack)
+}

@@ -21,10 +21,11 @@ const (
 	maxQueued = 4096
 	// deadAfter is how long a peer's kernel may leave data or a probe unanswered.
 	deadAfter = 3 * time.Second
-	// The kernel probes a connection that has been idle for probeIdle. Between agents, and in a cluster
-	// with relays, where each agent has spare ones that are always idle, it waits for spareIdle.
-	probeIdle = time.Second
-	spareIdle = 30 * time.Second
+	// The kernel probes a connection that has been idle for probeIdle. In a cluster with relays, where
+	// each agent has spare ones that are always idle, it waits for spareIdle. An agent with work tests its arbiters by itself.
+	probeIdle   = time.Second
+	spareIdle   = 30 * time.Second
+	arbiterIdle = 10 * time.Minute
 	// lingerFor bounds how long Close waits for envelopes to be written.
 	lingerFor = 100 * time.Millisecond
 )
@@ -150,7 +151,9 @@ func (t *Transport) detectDeath(l *link, conn *net.TCPConn) error {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
 	})
 	idle := probeIdle
-	if t.self.Agent+l.peer.Agent != 0 && t.cluster.Relayed() || t.self.Agent != 0 && l.peer.Agent != 0 {
+	if t.self.Agent != 0 && l.peer.Agent != 0 && !t.relaysFor(t.self.Agent, l.peer.Agent) && !t.relaysFor(l.peer.Agent, t.self.Agent) {
+		idle = arbiterIdle
+	} else if t.self.Agent+l.peer.Agent != 0 && t.cluster.Relayed() {
 		idle = spareIdle
 	}
 	return errors.Join(controlErr, err,

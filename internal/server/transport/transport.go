@@ -183,10 +183,11 @@ func (t *Transport) dials(from, to core.Addr) bool {
 
 // needs reports whether another agent is one's relay or arbiter. Both are of this agent's district, and one of them is this agent.
 func (t *Transport) needs(agent, other int) bool {
-	if m := t.member; m != nil && m.block.Has(agent) && m.block.IsRelay(other) {
-		return true
-	}
-	return t.district.IsArbiter(other) && slices.Contains(t.district.ArbitersOf(agent), other)
+	return t.relaysFor(other, agent) || t.district.IsArbiter(other) && slices.Contains(t.district.ArbitersOf(agent), other)
+}
+
+func (t *Transport) relaysFor(relay, agent int) bool {
+	return t.member != nil && t.member.block.Has(agent) && t.member.block.IsRelay(relay)
 }
 
 // linkTo returns nil for a process that this one may not talk to.
