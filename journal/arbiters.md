@@ -49,9 +49,43 @@ We first meant to switch off by one long renewal, with no turns. A fence could t
 - Two arbiters, or a relay, that lie can keep a machine which is cut off from its schedulers running until its long fence. They need root on those nodes.
 - An arbiter that has been replaced while its old machine lives on, and still reaches the ward, could vouch unknown to the leader. The promise assumes one agent for each node.
 
+## Figures
+
+These are single runs on real processes, with a network namespace for each machine, on a host with a load average of over 100.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A workflow of 16 + 4 nodes loses the script's machine, by default | 728 s | 126 s |
+| One of 5 + 2 nodes, with a timeout of 30 s | | 35 s |
+| With that timeout, a machine of four is unplugged, and a replica is killed 12 s later | | frozen at 30.6 s, and running again at 34.7 s |
+| The same for one of two behind relays | | 29.6 s and 35.7 s |
+| No schedulers for three timeouts or more, while every agent is killed and restarted in turn | | nothing frozen |
+
+| Packets a second for each of 12 agents, over 2 minutes | Before | With keepalives each 30 s | Each 10 minutes |
+| --- | --- | --- | --- |
+| idle | 15.99 | 17.17 | 16.07 |
+| each with a job | 15.73 | 16.90 | 16.35 |
+| idle, behind relays | 4.91 | 5.78 | 5.29 |
+| each with a job, behind relays | 4.72 | 5.38 | 5.50 |
+
+We had counted only messages, and so missed the kernel's probes of the new connections. The last row is 17% up. In so small a cluster three of 12 agents also keep new connections to the replicas, where a large one has two in 256.
+
+**A hole that reading found.** The parent let epilogs run once a silent piece's limit had passed, if the silence was too short for a freeze. That time is now the short fence's.
+
+## What the judges leave loose
+
+The audit and the outside check do not know who a job's arbiters are. In an outage of the schedulers they excuse a freeze if its own agent is away, or any two others, or any one in a cluster of three or fewer.
+Only the explorer's bit 39 and the scenarios demand the time bound, and the other judges still allow 15 minutes. Tests on real processes that shorten the node timeout run without arbiters, but for one, since they look at a fence that must stand meanwhile.
+
+## Slurm is not done
+
+A Slurm piece's other nodes already stop at the node timeout. Its first node keeps a fence of 11 minutes, which the bridge or the controller puts off. The controller cannot be an arbiter, since it does not say when it last answered a node.
+The guards can: each knows when it last heard its pilot, and already calls the bridge when it does not. The pilot would take their beats for vouches, and a piece of one node would wait as now.
+
 ## What the model and the explorer say
 
 `model/arbiters.pml` has one to three arbiters, any number of restarts, sessions and leaders, and two changes of turn. It has no violation in 309,605 states, and each of its ten planted bugs is found.
 The first model kept absolute times and messages in flight, and did not end in 200 s. Delivering a vouch at once is the worst case for safety, so the messages went, and deadlines became the ticks that are left.
 
 The explorer's bit 39 adds what the model lacks: relays, drifting clocks, cuts in one direction, and a deposed leader that wakes beside the machine. It holds each run to the time bound, or to no freeze, where those are promised.
+It catches a leader that does not await vouches, and a vouch that thaws, within seven seeds. A search of a few minutes did not catch heartbeats that count without a confirmed leader. By reading, a leader that wakes has lost its session, and cannot get the order out that would let the next one's heartbeats count.

@@ -163,3 +163,60 @@ func TestTheWorkOfARackThatDiesRunsAgainAtTheNodeTimeout(t *testing.T) {
 	r.wantRerun("narrow", 40, 40+rerunSlack)
 	r.wantRerun("wide", 40, 40+rerunSlack)
 }
+
+// The last time is just before the machine freezes it, and so after most of the looks for its receipt.
+func TestAScriptThatCompletesBeforeItsShortFenceDoesNotRunAgain(t *testing.T) {
+	for _, pieces := range [][]trace.Piece{{on("a", 1)}, {on("a", 2)}, {on("a", 1), on("b", 1)}} {
+		for _, into := range []float64{3, nodeTimeout - 4} {
+			withArbiters(t, 4, func(s *stage) {
+				s.send(0, limited(hour, job("j", "ann", 3*minute+into, pieces...)))
+				s.RunUntil(3 * minute)
+				s.silence(trace.Isolate, s.nodeOf("j", 0), 5*minute)
+				s.send(6*minute, fault(trace.Kill, parent, trace.Leader, 5))
+				s.wantAt(8*minute+5, "j", completed)
+				s.finish(9 * minute).wantOneAttempt("j")
+			})
+		}
+	}
+}
+
+func TestADependentWaitsForTheShortFence(t *testing.T) {
+	for _, pieces := range [][]trace.Piece{{on("a", 1)}, {on("a", 1), on("b", 1)}} {
+		withArbiters(t, 4, func(s *stage) {
+			after := job("after", "ann", 1, on("a", 1))
+			after.AfterNotOK = []string{"j"}
+			s.send(0, job("j", "ann", hour, pieces...))
+			s.send(5, after)
+			s.RunUntil(minute)
+			s.silence(trace.Isolate, s.nodeOf("j", 0), 4*minute)
+			s.send(90, &trace.Line{Cancel: "j"})
+			s.send(2*minute, fault(trace.Kill, "a", trace.Leader, 5))
+			s.RunUntil(6 * minute)
+			r := s.finish(6 * minute)
+			for _, run := range r.runs("j") {
+				if start := r.runs("after")[0].Start; start < endOf(run) || start > minute+nodeTimeout+rerunSlack {
+					s.t.Errorf("the dependent started at %.1f, and the job ran on %s until %.1f", start, run.Nodes, endOf(run))
+				}
+			}
+		})
+	}
+}
+
+// The jobs are on every machine but one, which is an arbiter of all the others.
+func TestAnOutageFreezesNothingThoughAnArbiterIsDead(t *testing.T) {
+	for _, death := range []float64{10, 4*minute - 1, 5 * minute} {
+		withArbiters(t, 6, func(s *stage) {
+			s.send(0, job("brief", "ann", 5, on("a", 1)))
+			s.send(1, limited(hour, job("j", "ann", 15*minute, on("a", 5))))
+			s.send(4*minute, fault(trace.Kill, "a", trace.AllReplicas, 10*minute))
+			s.RunUntil(3)
+			if first := s.nodeOf("brief", 0); first != "a1" {
+				s.t.Fatalf("the idle machine is %s", first)
+			}
+			s.RunUntil(death)
+			s.silence(trace.Die, "a1", 0)
+			s.RunUntil(16 * minute)
+			s.finish(16 * minute).wantNeverFrozen("j")
+		})
+	}
+}

@@ -35,6 +35,12 @@ var longFence = sim.Options{Full: true, Firewall: true}
 // firewalled is machines whose agents cannot reach their arbiters.
 func firewalled(t *testing.T) *stage { return newStage(t, 4, longFence) }
 
+// withEachFence plays a test on machines, which have short fences, and on firewalled ones.
+func withEachFence(t *testing.T, name string, test func(s *stage, short bool)) {
+	t.Run(name+", short fence", func(t *testing.T) { test(machines(t), true) })
+	t.Run(name+", long fence", func(t *testing.T) { test(firewalled(t), false) })
+}
+
 // nodeOf returns one of the nodes of a job's first piece.
 func (s *stage) nodeOf(id string, index int) string {
 	s.t.Helper()
@@ -142,8 +148,7 @@ func TestAMachineDiesInALongWorkflow(t *testing.T) {
 // The cluster has just enough nodes left, and a long job of lower rank waits for them.
 func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
-		t.Run(name, func(t *testing.T) {
-			s := firewalled(t)
+		withEachFence(t, name, func(s *stage, short bool) {
 			high := job("high", "ann", hour, pieces...)
 			high.Priority = 10
 			s.send(0, high)
@@ -153,6 +158,10 @@ func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 			s.RunUntil(minute)
 			s.silence(trace.Die, s.nodeOf("high", 0), 0)
 			r := s.finish(16 * minute)
+			if short {
+				r.wantRerun("high", minute+nodeTimeout, minute+nodeTimeout+rerunSlack)
+				return
+			}
 			r.wantRerun("high", 10*minute, 16*minute)
 			r.wantStart("brief", 0, minute+nodeTimeout+stopping)
 		})
@@ -162,8 +171,7 @@ func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 func TestWhatFailsForWantOfADeadMachineIsNotBlamedAndKeepsItsRank(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
 		for when, death := range map[string]float64{"at once": minute - 0.1, "once it is missed": 50} {
-			t.Run(name+" "+when, func(t *testing.T) {
-				s := firewalled(t)
+			withEachFence(t, name+" "+when, func(s *stage, short bool) {
 				high := job("high", "ann", minute, pieces...)
 				high.Exit, high.Limit, high.Priority = 1, hour, 10
 				s.send(0, high)
@@ -172,7 +180,11 @@ func TestWhatFailsForWantOfADeadMachineIsNotBlamedAndKeepsItsRank(t *testing.T) 
 				s.RunUntil(death)
 				s.silence(trace.Die, s.nodeOf("high", 1), 0)
 				s.wantAt(100, "high", unknown)
-				s.finish(14*minute).wantRerun("high", 10*minute, 14*minute)
+				if short {
+					s.finish(14*minute).wantRerun("high", death+nodeTimeout, death+nodeTimeout+rerunSlack)
+				} else {
+					s.finish(14*minute).wantRerun("high", 10*minute, 14*minute)
+				}
 			})
 		}
 	}
@@ -205,7 +217,8 @@ func TestWhatCompletesDuringASilenceDoesNotRunAgain(t *testing.T) {
 		{"job that has been requeued", 8 * minute, []trace.Piece{on("a", 2)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s := firewalled(t)
+			// These jobs have no script, and so leave no receipt. Only the long fence lets their machine's own word come in time.
+			s := newStage(t, 4, sim.Options{Full: true, Firewall: c.length > nodeTimeout})
 			j := job("j", "ann", 3, c.pieces...)
 			j.Limit = hour
 			s.send(5, j)
@@ -316,19 +329,22 @@ func TestADeadMachineIsChargedToItsLastWord(t *testing.T) {
 
 func TestAMachineThatIsCutOffForLongFreezesBeforeItsJobRunsAgain(t *testing.T) {
 	for _, how := range []string{trace.Isolate, trace.Pause} {
-		t.Run(how, func(t *testing.T) {
-			s := firewalled(t)
+		withEachFence(t, how, func(s *stage, short bool) {
 			s.send(0, job("j", "ann", 20*minute, on("a", 1)))
 			s.RunUntil(minute)
 			s.silence(how, s.nodeOf("j", 0), 20*minute)
 			s.wantAt(16*minute, "j", running)
 			s.wantAt(40*minute, "j", completed)
 			// The first attempt ran until its fence.
-			s.wantCharge("j", 12.5*minute+20*minute, 31)
+			fence, slack, from, until := 12.5*minute, 31.0, 11*minute, 16*minute
+			if short {
+				fence, slack, from, until = minute+nodeTimeout, 2, minute+nodeTimeout, minute+nodeTimeout+rerunSlack
+			}
+			s.wantCharge("j", fence+20*minute, slack)
 			r := s.finish(41 * minute)
-			r.wantRerun("j", 11*minute, 16*minute)
+			r.wantRerun("j", from, until)
 			if end := endOf(r.attempt("j", 1)[0]); end > 21*minute+3 {
-				t.Errorf("the first attempt was there until %.1f", end)
+				s.t.Errorf("the first attempt was there until %.1f", end)
 			}
 		})
 	}

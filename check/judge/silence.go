@@ -171,14 +171,15 @@ func (t *trial) judgeStanding(j *job, note *record.Note) {
 }
 
 // pastShortFence gives the times at which an agent may have gone so long with no word that it has frozen a job which
-// may run again. An outage of its schedulers is no such time, unless some agent of the cluster is away too.
+// may run again. An outage of its schedulers is no such time, unless it is away too, or as many others as may be most of its arbiters.
 func (t *trial) pastShortFence(j *job, agent string) (all spans) {
 	if j.NoRequeue {
 		return nil
 	}
 	cluster := groupOf(agent)
 	for _, s := range union(t.during(out, agent), t.during(out, cluster)).longer(shortFence + recovery) {
-		if t.during(out, t.agents[cluster]...).touch(s.from, s.to) {
+		away := slices.DeleteFunc(slices.Clone(t.agents[cluster]), func(other string) bool { return !t.during(out, other).touch(s.from, s.to) })
+		if slices.Contains(away, agent) || len(away) >= 2 || len(away) == 1 && len(t.agents[cluster]) <= 3 {
 			all = append(all, span{s.from + shortFence, s.to})
 		}
 	}

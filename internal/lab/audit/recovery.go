@@ -180,13 +180,23 @@ func (h *history) checkFreezes(v *Verdict, j *job, a *attempt) {
 }
 
 // reachedShortFence reports whether a run that may be requeued had, by some time, had no word from its scheduler for about the
-// node timeout, and perhaps none from its arbiters. An outage of the schedulers alone is no such case.
+// node timeout, and perhaps none from its arbiters. In an outage of the schedulers, that takes its own agent or, of over three nodes, two others.
 func (h *history) reachedShortFence(j *job, run *record.Run, at float64) bool {
 	span, cluster := max(h.nodeTimeout, leastShortFence), []string{run.Cluster}
 	if j.submit.NoRequeue && j.onNodeLoss(run) == "" || !h.faults.on(run).lasted(span-lag, at, at, down|silent, cluster) {
 		return false
 	}
-	return slices.ContainsFunc(h.faults, func(o outage) bool { return o.does(silent, cluster) && o.from <= at && o.back+lag >= at-lag })
+	var away []string
+	for _, o := range h.faults {
+		if o.does(silent, cluster) && o.from <= at && o.back+lag >= at-lag {
+			if o.strikes(run) || h.size(run.Cluster) <= 3 {
+				return true
+			}
+			away = append(away, o.nodes...)
+		}
+	}
+	slices.Sort(away)
+	return len(slices.Compact(away)) >= 2
 }
 
 // checkRerun is for a job that had the site to itself, as far as it needed it.

@@ -50,21 +50,28 @@ func TestWhatASilentMachineMayCost(t *testing.T) {
 			d.rerunAt(1201)
 			d.Faults = append(d.Faults, record.Fault{NodeDown: "b[1-8]", At: -9, For: 1210})
 		}},
-		"unknown":                    {trace.Die, 9000, "", func(d draft) { d.ask("w", 306, record.Unknown) }},
-		"running for 5 s":            {trace.Die, 9000, "", func(d draft) { d.ask("w", 304.9, record.Running) }},
-		"running for longer":         {trace.Die, 9000, "silent since", func(d draft) { d.ask("w", 305.1, record.Running) }},
-		"pending too soon":           {trace.Isolate, 200, "had been running", func(d draft) { firstEnds(500, 425, record.KilledAlone)(d); d.ask("w", 400, record.Pending) }},
-		"a long cut":                 {trace.Isolate, 200, "", firstEnds(500, 425, record.KilledAlone)},
-		"a partner outlasts it":      {trace.Isolate, 200, "fall silent", firstEnds(500, 500, record.KilledAlone)},
-		"a short cut":                {trace.Isolate, 100, "no node had failed", firstEnds(400, 400, record.KilledAlone)},
-		"completed in a short cut":   {trace.Isolate, 100, "ran again", firstEnds(310, 310, record.Completed)},
-		"completed in a long cut":    {trace.Isolate, 200, "", firstEnds(310, 310, record.Completed)},
-		"no fence":                   {trace.Isolate, 900, "while attempt 1 ran", firstEnds(1200, 425, record.KilledAlone)},
-		"stopped as it wakes":        {trace.Pause, 900, "", firstEnds(1200.9, 425, record.KilledAlone)},
-		"not stopped as it wakes":    {trace.Pause, 900, "while attempt 1 ran", firstEnds(1201.1, 425, record.KilledAlone)},
-		"frozen at the fence":        {trace.Isolate, 900, "", frozenAt(930, nil)},
-		"frozen too soon":            {trace.Isolate, 900, "was frozen", frozenAt(800, nil)},
-		"thawed beside the next one": {trace.Isolate, 900, "while attempt 1 ran", frozenAt(930, new(1200.0))},
+		"unknown":                   {trace.Die, 9000, "", func(d draft) { d.ask("w", 306, record.Unknown) }},
+		"running for 5 s":           {trace.Die, 9000, "", func(d draft) { d.ask("w", 304.9, record.Running) }},
+		"running for longer":        {trace.Die, 9000, "silent since", func(d draft) { d.ask("w", 305.1, record.Running) }},
+		"pending too soon":          {trace.Isolate, 200, "had been running", func(d draft) { firstEnds(500, 425, record.KilledAlone)(d); d.ask("w", 400, record.Pending) }},
+		"a long cut":                {trace.Isolate, 200, "", firstEnds(500, 425, record.KilledAlone)},
+		"a partner outlasts it":     {trace.Isolate, 200, "fall silent", firstEnds(500, 500, record.KilledAlone)},
+		"a short cut":               {trace.Isolate, 100, "no node had failed", firstEnds(400, 400, record.KilledAlone)},
+		"completed in a short cut":  {trace.Isolate, 100, "ran again", firstEnds(310, 310, record.Completed)},
+		"completed in a long cut":   {trace.Isolate, 200, "", firstEnds(310, 310, record.Completed)},
+		"no fence":                  {trace.Isolate, 900, "while attempt 1 ran", firstEnds(1200, 425, record.KilledAlone)},
+		"stopped as it wakes":       {trace.Pause, 900, "", firstEnds(1200.9, 425, record.KilledAlone)},
+		"not stopped as it wakes":   {trace.Pause, 900, "while attempt 1 ran", firstEnds(1201.1, 425, record.KilledAlone)},
+		"frozen at the fence":       {trace.Isolate, 900, "", frozenAt(930, nil)},
+		"frozen at the short fence": {trace.Isolate, 900, "", frozenAt(420, nil)},
+		"frozen too soon":           {trace.Isolate, 900, "was frozen", frozenAt(410, nil)},
+		"frozen too soon for no_requeue": {trace.Isolate, 900, "was frozen", func(d draft) {
+			frozenAt(800, nil)(d)
+			d.submit("w").NoRequeue = true
+		}},
+		"frozen in an outage beside one dead machine":  {trace.Die, 900, "was frozen", frozenInAnOutage("a8")},
+		"frozen in an outage beside two dead machines": {trace.Die, 900, "", frozenInAnOutage("a[7-8]")},
+		"thawed beside the next one":                   {trace.Isolate, 900, "while attempt 1 ran", frozenAt(930, new(1200.0))},
 	} {
 		d := struckAt300(c.how, c.length)
 		c.change(d)
@@ -258,5 +265,17 @@ func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
 		if report := Check(d.Record); report.OK() != (c.want == "") || !strings.Contains(report.String(), c.want) {
 			t.Errorf("%s: want %q, got\n%v", name, c.want, report)
 		}
+	}
+}
+
+// frozenInAnOutage has the workflow lose no node, and be frozen from 500 until its cluster's schedulers return.
+func frozenInAnOutage(dead string) func(draft) {
+	return func(d draft) {
+		d.Promises, d.Runs = d.Promises[:1], d.Runs[:2]
+		d.end("w", "a", 2000, record.Completed)
+		d.end("w", "b", 2000, record.Completed)
+		d.Runs[0].Frozen = []record.Freeze{{From: 500, Until: new(700.0)}}
+		d.Faults[0].NodeDown, d.Faults[0].Nodes = dead, dead
+		d.Faults = append(d.Faults, record.Fault{At: 300, Fault: trace.Kill, Target: "a", Who: trace.AllReplicas, For: 400})
 	}
 }

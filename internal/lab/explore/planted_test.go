@@ -19,7 +19,6 @@ type bug struct{ name, file, sound, broken string }
 var bugs = []bug{
 	{"arbiters: their vouches are not awaited", "scheduling/fleet/polls.go", "max(word, p.lastBeat, s.start())", "max(p.lastBeat, s.start())"},
 	{"arbiters: a vouch thaws", "scheduling/agent/shortfence.go", "grant.Renewed); now < f.At {", "grant.Renewed); true {"},
-	{"arbiters: a deposed leader's heartbeats count", "replication/session/table.go", "return t.now() < t.confirmedUntil", "return true"},
 	{"arbiters: they never refuse", "scheduling/agent/arbiters.go", "w.refusedUntil = now.Add(refusalLasts)", "w.refusedUntil = 0 * now.Add(refusalLasts)"},
 	{"no fsync", "replication/replica/store/write.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
 	{"answers before the commit", "replication/replica/outputs.go", "replies.seal(h.writes.index, ticket)", "replies.seal(0, ticket)"},

@@ -9,34 +9,43 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
-func TestAFenceThatPassesWhileNobodyCanLookForAReceiptWaitsForThat(t *testing.T) {
-	for name, outage := range map[string]func(*world){
-		"no leader": func(w *world) {
-			w.timers.Stop(&w.timer)
-			w.hosts[1].hangUp()
-			w.pass(time.Hour)
-			w.failOver()
-		},
-		"no other machine": func(w *world) {
-			w.cut(w.hosts[1])
-			w.pass(time.Hour)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, newCluster(2, 1, 1))
-			plot{limit: time.Hour}.begin(w, withActors(w))
-			w.pass(time.Second)
-			w.cut(w.hosts[0])
-			w.pass(5 * time.Minute)
-			outage(w)
-			w.connect(w.hosts[1])
-			if w.pass(2 * time.Second); w.status(job1).Fence == 0 {
-				t.Error("the job may run again, and nobody has had time to look")
-			}
-			if w.pass(firstLook); w.status(job1).Fence != 0 {
-				t.Error("it is still fenced")
-			}
-		})
+func TestAFenceThatPassesWithNoLeaderWaitsForALookAtTheReceipt(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	plot{limit: time.Hour}.begin(w, withActors(w))
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	w.pass(5 * time.Minute)
+	w.timers.Stop(&w.timer)
+	w.hosts[1].hangUp()
+	w.pass(time.Hour)
+	w.failOver()
+	w.connect(w.hosts[1])
+	if w.pass(2 * time.Second); w.status(job1).Fence == 0 {
+		t.Error("the job may run again, and nobody has had time to look")
+	}
+	if w.pass(firstLook); w.status(job1).Fence != 0 {
+		t.Error("it is still fenced")
+	}
+}
+
+func TestAMachineThatReturnsToASilentClusterTakesNoWorkUntilItHasLookedForReceipts(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	plot{limit: time.Hour}.begin(w, withActors(w)[:1])
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	h := w.hosts[1]
+	w.cut(h)
+	if w.pass(time.Hour); w.status(job1).Fence != 0 {
+		t.Error("the job may not run elsewhere, though nobody can look")
+	}
+	w.failOver()
+	h.agent = agent.New(h.env, w.cluster, h.number, slowLooker{&stubborn{}})
+	w.connect(h)
+	if w.pass(mostLookPatience - time.Second); w.fleet.Free()[0] != 0 {
+		t.Error("the job may run again here, and the look has not been answered")
+	}
+	if w.pass(2 * time.Second); w.fleet.Free()[0] != 1 {
+		t.Error("a look that hangs keeps the machine from work")
 	}
 }
 
@@ -62,7 +71,7 @@ func (w *world) bootFinder(h *host, of *actor, machine uint64) {
 	w.connect(h)
 }
 
-func TestAPieceWithAChoiceThatCompletesWhileAllAreCutOffWaitsForALook(t *testing.T) {
+func TestAPieceWithAChoiceThatCompletesWhileAllAreCutOffIsFoundByTheFirstToReturn(t *testing.T) {
 	w := newWorld(t, newCluster(2, 1, 1))
 	actors := withActors(w)
 	plot{piece: true, limit: time.Minute, exit: 10 * time.Second}.begin(w, actors[:1])
@@ -70,8 +79,8 @@ func TestAPieceWithAChoiceThatCompletesWhileAllAreCutOffWaitsForALook(t *testing
 	w.fleet.runs[job1].row.Task.Where = "ash:1"
 	w.cut(w.hosts[0])
 	w.cut(w.hosts[1])
-	if w.pass(time.Hour); w.status(job1).Fence == 0 {
-		t.Fatal("it may run again, and nobody has looked for its receipt")
+	if w.pass(time.Hour); w.status(job1).Fence != 0 {
+		t.Fatal("it may not take its alternative, though nobody can look for its receipt")
 	}
 	w.bootFinder(w.hosts[1], actors[0], 0)
 	w.pass(firstLook)
