@@ -52,7 +52,6 @@ type shared struct {
 	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time
-	findQueued func(uint64, uint32) *hold
 	// lullUntil is when backfill may next be in the middle of a pass.
 	lullUntil core.Time
 	// scans counts those that have begun, and viewed is the count that the view's made it.
@@ -71,7 +70,6 @@ var _ core.Scheduler = (*Bridge)(nil)
 func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 	b := &Bridge{shared: &shared{env: env, site: s, cluster: s.Group(group)}}
 	b.book = book{shared: b.shared, line: &b.line, holds: map[uplink.Attempt]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
-	b.findQueued = b.book.find
 	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
 	b.line.admitted = admitted{env: env, byID: map[core.Key]*admission{}}
 	b.link = uplink.New(env, &b.timers, &b.line, &b.book)

@@ -138,7 +138,7 @@ func (h *hold) mayStartSoon() bool {
 }
 
 func (p *piece) saved() bool {
-	return p.seen != 0 && p.hold.view.at >= p.seen.Add(knob("SAVE", saveTime))
+	return p.seen != 0 && p.hold.view.at >= p.seen.Add(saveTime)
 }
 
 // atGate reports whether every piece could start at once, with Slurm there to serve it.

@@ -34,9 +34,7 @@ const (
 )
 
 // queues reports whether a part's pilots wait in Slurm's queue.
-func (s *shared) queues(spec *wire.Part) bool {
-	return s.view != nil && (s.view.Unprivileged || experimentQueues(s, spec))
-}
+func (s *shared) queues(*wire.Part) bool { return s.view != nil && s.view.Unprivileged }
 
 // queued reports whether the hold has no reservation.
 func (h *hold) queued() bool { return h.row.Queued != nil }
@@ -48,7 +46,7 @@ func workflowOf(spec *wire.Part) uint64 { return cmp.Or(spec.CandidateOf, spec.J
 
 // maxIdleOf returns the longest that one of a part's pilots may wait at its gate.
 func maxIdleOf(spec *wire.Part) time.Duration {
-	return cmp.Or(time.Duration(spec.MaxIdle), max(knob("IDLE", time.Hour), time.Duration(max(spec.Limit, spec.Longest))/4))
+	return cmp.Or(time.Duration(spec.MaxIdle), max(time.Hour, time.Duration(max(spec.Limit, spec.Longest))/4))
 }
 
 // sameJobs reports whether two parts call for the same pilots.
@@ -201,7 +199,7 @@ func (p *piece) deferred() bool { return p.hold.queued() && p.row.Label == "" }
 
 // waitedBy returns how long the part had waited by some time, and at least leastPatience.
 func (h *hold) waitedBy(t core.Time) time.Duration {
-	return max(knob("PAT", leastPatience), t.Sub(max(core.Time(h.row.Queued.Since), core.Time(h.row.Part.Begin))))
+	return max(leastPatience, t.Sub(max(core.Time(h.row.Queued.Since), core.Time(h.row.Part.Begin))))
 }
 
 // queueDue returns when a deferred piece's next pilot is to be submitted, as things stand.
@@ -229,7 +227,7 @@ func (b *book) queueDue(p *piece) core.Time {
 		return core.Never
 	}
 	// No estimate keeps it out of the queue for ever.
-	return max(due, min(expected.Add(-time.Duration(p.row.QueuedFor)), left.Add(time.Duration(factor("NET", longestDeferral)*float64(h.waitedBy(left))))))
+	return max(due, min(expected.Add(-time.Duration(p.row.QueuedFor)), left.Add(longestDeferral*h.waitedBy(left))))
 }
 
 // An aim is when the parent expects all of a workflow's parts to have nodes. The zero value is none.
@@ -309,13 +307,12 @@ func (b *book) reasonToLeave(p *piece) string {
 		}
 		return ""
 	}
-	patience := max(knob("PAT", leastPatience), time.Duration(float64(arrived.Sub(max(core.Time(h.row.Queued.Since), core.Time(h.row.Part.Begin))))*factor("K", 1)))
 	switch {
 	case !b.link.Up() && b.reached(h, b.link.LeaseEnd()):
 		return "the cluster lost touch with the parent"
-	case b.reached(h, min(arrived.Add(patience), p.latestStart().Add(-core.ArmAhead-stageTime(h.row.Part)))):
+	case b.reached(h, min(arrived.Add(h.waitedBy(arrived)), p.latestStart().Add(-core.ArmAhead-stageTime(h.row.Part)))):
 		return "its partners did not come in time"
-	case b.reached(h, arrived.Add(knob("YIELD", yieldAfter))) && b.blocksElder(p):
+	case b.reached(h, arrived.Add(yieldAfter)) && b.blocksElder(p):
 		return "an older workflow needed its nodes"
 	}
 	return ""

@@ -61,8 +61,6 @@ func (p *piece) expected() core.Time {
 		return max(now, core.Time(max(row.NotBefore, h.row.Part.Begin))).Add(time.Duration(row.QueuedFor))
 	case j != nil && j.State >= Running:
 		return now
-	case j != nil && j.Start != 0 && row.Left != 0 && factor("HIST", 0) == 1:
-		return max(min(j.Start, again), now)
 	case j != nil && j.Start != 0:
 		return max(j.Start, now)
 	case h.view.at < again.Add(h.view.Cycle+passTime):
@@ -114,9 +112,9 @@ func (b *book) submitQueued(p *piece) errand {
 	spec, piece := h.row.Part, h.row.Part.Pieces[p.index]
 	s := jobFor(spec, piece)
 	s.Label, s.Group, s.Comment, s.Memory, s.Size, s.Ticket = p.key().label, spec.Gid, spec.Name, piece.Memory, v.least(piece), p.ticket()
-	needed, prolog := knob("LEAST", leastIdle), v.allowance(spec).prolog
+	needed, prolog := leastIdle, v.allowance(spec).prolog
 	if p.row.Left != 0 {
-		needed = min(maxIdleOf(spec), time.Duration(float64(h.waitedBy(b.env.Now()))*factor("AGAIN", 1)))
+		needed = min(maxIdleOf(spec), h.waitedBy(b.env.Now()))
 	}
 	s.MinLimit, s.Limit = limitWith(spec, piece, prolog+needed), limitWith(spec, piece, prolog+max(needed, maxIdleOf(spec)))
 	if most := v.partitionOf(piece).MaxLimit; most >= limitOf(spec, piece) {

@@ -144,7 +144,7 @@ func (v *view) addJob(j *Job) {
 				v.lingering = append(v.lingering, n)
 			}
 		}
-	case j.State == Queued && (j.Label == "" || factor("MIX", 0) > 0):
+	case j.State == Queued && j.Label == "":
 		for task := range min(j.Count, 2*maxGuesses+2) {
 			w := waiter{Job: j, task: task}
 			if task == 0 {
