@@ -107,6 +107,17 @@ func TestBridgeFailsAPieceThatItsPartitionRefusesAndGivesAPluginsReason(t *testi
 	s.awaitReason(s.submit(s.charged("true", 1, "", "vetted", "")).Id, "ask the desk")
 }
 
+func TestBridgeSaysHowAPluginHasMadeItsJobsUseless(t *testing.T) {
+	s := newBridgedSite(t, true, "PartitionName=held Nodes=ALL", "PartitionName=loose Nodes=ALL")
+	s.plugIn(`if job.partition == "held" then job.priority = 0 end
+if job.partition == "loose" and job.reservation then job.reservation = "" end`)
+	loose := s.submit(s.charged("true", 1, "", "loose", "")).Id
+	if job := s.finish(s.submit(s.charged("true", 1, "", "held", "")).Id, tuttiv1.State_STATE_FAILED); !strings.Contains(job.Summary.Reason, "holds its jobs") {
+		t.Errorf("it failed with %q", job.Summary.Reason)
+	}
+	s.awaitReason(loose, "out of their reservations")
+}
+
 func TestBridgeWorksWithANewPluginThatEditsScriptsAndRefusesRoot(t *testing.T) {
 	s := newBridgedSite(t, true)
 	s.plugIn(`if job.account == nil then return slurm.ESLURM_INVALID_ACCOUNT end

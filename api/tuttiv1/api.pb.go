@@ -635,6 +635,9 @@ type JobSpec struct {
 	Urgent bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Preemptible lets the job be stopped, with its grace, for an urgent one. It is then requeued.
 	Preemptible bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	// MaxIdle is the longest that a piece may keep its nodes at a time while it waits for its partners, on a Slurm cluster
+	// where Tutti has only a plain account. Zero stands for an hour, or a quarter of the longest limit if that is more.
+	MaxIdle float64 `protobuf:"fixed64,5600,opt,name=max_idle,json=maxIdle,proto3" json:"max_idle,omitempty"`
 	// Deadline fails a job that has not started once its limit would take it past this time.
 	Deadline float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Reservation names one of its account's, in which it runs. The job goes to the parent.
@@ -858,6 +861,13 @@ func (x *JobSpec) GetPreemptible() bool {
 		return x.Preemptible
 	}
 	return false
+}
+
+func (x *JobSpec) GetMaxIdle() float64 {
+	if x != nil {
+		return x.MaxIdle
+	}
+	return 0
 }
 
 func (x *JobSpec) GetDeadline() float64 {
@@ -2717,7 +2727,9 @@ type PieceRun struct {
 	// LastWords are those of a ready command that never passed. Only the owner and admins see them.
 	LastWords string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	// HostJob is the job's id at the partner whose cluster the piece is on.
-	HostJob       uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
+	HostJob uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
+	// Idle is how long it had nodes while it waited for its partners, on a Slurm cluster where Tutti has only a plain account.
+	Idle          float64 `protobuf:"fixed64,5600,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2853,6 +2865,13 @@ func (x *PieceRun) GetLastWords() string {
 func (x *PieceRun) GetHostJob() uint64 {
 	if x != nil {
 		return x.HostJob
+	}
+	return 0
+}
+
+func (x *PieceRun) GetIdle() float64 {
+	if x != nil {
+		return x.Idle
 	}
 	return 0
 }
@@ -7936,7 +7955,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x82\a\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x9e\a\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7967,7 +7986,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bretry_on\x18\xec@ \x03(\x05R\aretryOn\x12\x19\n" +
 	"\aretries\x18\xed@ \x01(\x05R\aretries\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
-	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
+	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1a\n" +
+	"\bmax_idle\x18\xe0+ \x01(\x01R\amaxIdle\x12\x1b\n" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
 	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
 	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\x12\x1c\n" +
@@ -8156,7 +8176,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
 	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\x12\x1f\n" +
 	"\vasked_limit\x18Q \x01(\x01R\n" +
-	"askedLimit\"\xb6\x03\n" +
+	"askedLimit\"\xcb\x03\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -8173,7 +8193,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x0f.tutti.v1.StateR\tdismissed\x12\x1e\n" +
 	"\n" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12\x1a\n" +
-	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJobB\x0f\n" +
+	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJob\x12\x13\n" +
+	"\x04idle\x18\xe0+ \x01(\x01R\x04idleB\x0f\n" +
 	"\r_node_seconds\"\xee\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +

@@ -70,6 +70,7 @@ type checkedJSON struct {
 	Begin       float64       `json:"begin,omitempty"`
 	Book        bool          `json:"book,omitempty"`
 	Deadline    float64       `json:"deadline,omitempty"`
+	MaxIdle     float64       `json:"max_idle,omitempty"`
 	Reservation string        `json:"reservation,omitempty"`
 	Urgent      bool          `json:"urgent,omitempty"`
 	Preemptible bool          `json:"preemptible,omitempty"`
@@ -91,7 +92,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	job := checkedJSON{
 		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
 		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment, Book: spec.Book,
-		Deadline: spec.Deadline, Reservation: spec.Reservation, Urgent: spec.Urgent, Preemptible: spec.Preemptible, RetryOn: spec.RetryOn, Retries: spec.Retries,
+		Deadline: spec.Deadline, MaxIdle: spec.MaxIdle, Reservation: spec.Reservation, Urgent: spec.Urgent, Preemptible: spec.Preemptible, RetryOn: spec.RetryOn, Retries: spec.Retries,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
@@ -111,6 +112,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	sheet.addIf(job.Book, "Booking", "yes")
 	sheet.addIf(job.Reservation != "", "Reservation", job.Reservation)
 	sheet.addIf(job.Deadline != 0, "Deadline", showTime(job.Deadline))
+	sheet.addIf(job.MaxIdle != 0, "Max idle", showDuration(job.MaxIdle))
 	sheet.addIf(job.Urgent, "Urgent", "yes")
 	sheet.addIf(job.Preemptible, "Preemptible", "yes")
 	sheet.addIf(spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -89,6 +90,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec.GetBook(), "Booking", "yes")
 	s.addIf(summary.Reservation != "", "Reservation", summary.Reservation)
 	s.addIf(summary.Deadline != 0, "Deadline", showTime(summary.Deadline))
+	s.addIf(job.Spec.GetMaxIdle() != 0, "Max idle", showDuration(job.Spec.GetMaxIdle()))
 	s.addIf(summary.Urgent, "Urgent", "yes")
 	s.addIf(summary.Preemptible, "Preemptible", "yes")
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
@@ -122,6 +124,7 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 			run := job.Runs[i]
 			s.addRole(piece, run)
 			s.addIf(run.Nodes != "", "  Nodes", run.Nodes)
+			s.addIf(run.Idle != 0, "  Idle", showDuration(math.Round(run.Idle))+" on its nodes, waiting for its partners")
 			s.addIf(run.Started != 0, "  Started", showTime(run.Started))
 			s.addIf(run.Ended != 0, "  Ended", showTime(run.Ended))
 			s.addIf(run.ExitCode != 0, "  Exit code", fmt.Sprint(run.ExitCode))

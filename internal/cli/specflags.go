@@ -77,6 +77,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own variables and resource limits to the script")
 	set.Var(typedFlag[float64]{&f.job.Begin, jobfile.ParseBegin, nil}, "begin", "start no earlier than this `time`: +2h, 18:30 or \"2027-03-01 18:30\"")
 	set.Var(typedFlag[float64]{&f.job.Deadline, jobfile.ParseBegin, nil}, "deadline", "fail, and do not start, once the limit would run past this `time`")
+	set.Var(typedFlag[float64]{&f.job.MaxIdle, seconds, nil}, "max-idle", "on a plain Slurm account, the longest `duration` that a piece may idle for its partners")
 	set.StringVar(&f.job.Reservation, "reservation", "", "run in your account's reservation of this `name`")
 	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
 	set.BoolVar(&f.job.Book, "book", false, "book a firm start at --begin, if your account has that right")

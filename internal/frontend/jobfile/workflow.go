@@ -18,7 +18,7 @@ import (
 
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
-	"begin", "deadline", "reservation", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
+	"begin", "deadline", "max_idle", "reservation", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
 	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "retry_on", "retries", "grace", "urgent", "preemptible", "piece",
 }
 
@@ -61,7 +61,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
 		Limit:    top.Duration("limit").Seconds(), Begin: tomlfile.Parsed(top, "begin", ParseBegin),
-		Deadline: tomlfile.Parsed(top, "deadline", ParseBegin), Reservation: top.Word("reservation"),
+		Deadline: tomlfile.Parsed(top, "deadline", ParseBegin), Reservation: top.Word("reservation"), MaxIdle: top.Duration("max_idle").Seconds(),
 		FixedStart: top.Bool("fixed_start"), Book: top.Bool("book"), ExitCode: int32(top.Int("exit_code", 0, 255)),
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"), KeepWaiting: top.Bool("keep_waiting"),

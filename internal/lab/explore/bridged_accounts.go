@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/pilot"
 )
@@ -18,7 +19,29 @@ func (r *bridgedRun) planAccounts(d dice) {
 	for i, c := range r.slurms {
 		c.Conf.Settings.Unprivileged = all || i == 0 || d.chance(0.3)
 	}
+	// A partner that reserves its nodes needs its whole lead time.
+	if all && len(r.slurms) == len(r.site.Clusters) && !r.hasPrograms() {
+		for _, w := range r.workflows {
+			w.spec.MaxIdle = pick[float64](d, 0, 60, 150)
+		}
+	}
 	r.watchIdlePilots()
+}
+
+func (r *bridgedRun) hasPrograms() bool {
+	for _, w := range r.workflows {
+		for _, piece := range w.spec.Pieces {
+			if piece.PrepareLimit != 0 {
+				return true
+			}
+		}
+	}
+	for _, c := range r.slurms {
+		if c.Prolog != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // onPlainAccount reports whether some piece of a workflow may run under one.
@@ -42,13 +65,13 @@ func (r *bridgedRun) watchIdlePilots() {
 			return
 		}
 		for _, w := range r.workflows {
-			most := time.Hour + newsTime
+			most := core.DurationOf(w.spec.MaxIdle) + newsTime
 			if r.rough {
 				most += 2 * pilot.Patience
 			}
 			for _, idle := range c.pilots.Idle() {
-				if c.isOf(w, idle.Label) && idle.For > most {
-					r.fail("%s's pilot %s has waited for %v", c.Name, idle.Label, idle.For)
+				if w.spec.MaxIdle != 0 && c.isOf(w, idle.Label) && idle.For > most {
+					r.fail("%s's pilot %s has waited for %v, and its max_idle is %g s", c.Name, idle.Label, idle.For, w.spec.MaxIdle)
 					return
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,6 +53,8 @@ type shared struct {
 	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time
+	// scanTime is how long the view took.
+	scanTime time.Duration
 	// lullUntil is when backfill may next be in the middle of a pass.
 	lullUntil core.Time
 	// scans counts those that have begun, and viewed is the count that the view's made it.

@@ -144,6 +144,7 @@ func (c *clerk) scan(errands []errand, results []error) {
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.viewed, c.freshUntil = c.scans, c.back.Add(max(idlePeriod, v.pace())+staleAfter)
+			c.scanTime = c.back.Sub(began)
 			c.noteLull()
 		}
 		if fenced {

@@ -20,8 +20,10 @@ var pulseKey = jobKey{label: Pulse}
 func (c *clerk) errands() []errand {
 	var making []errand
 	wanted := map[jobKey]bool{}
+	atLimit := map[string]bool{}
 	for _, h := range c.book.inOrder() {
 		making = append(making, c.errandsFor(h, wanted)...)
+		making = append(making, c.book.queueErrands(h, atLimit)...)
 	}
 	for _, s := range inOrder(c.book.spared) {
 		wanted[jobKey{label: s.label}] = true
@@ -143,11 +145,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		}
 		wanted[p.key()] = h.row.Phase == launched || p.job() == c.view.jobs[p.key()]
 		switch j := p.job(); {
-		case j == nil && h.queued():
-			if h.unclaimed() && p.latest == nil {
-				errands = append(errands, c.book.submitQueued(p))
-			}
-		case j == nil && h.row.Phase == launched:
+		case j == nil && h.row.Phase == launched && !h.queued():
 			errands = append(errands, submit(c.book.pilot(p), p.submitted, busyPeriod))
 		case j != nil && j.State == Running:
 			errands = append(errands, p.adjustLimit(j)...)

@@ -42,6 +42,7 @@ func (b *book) stepCommitted(h *hold) {
 		b.hurry = true
 	}
 	b.reached(h, h.trimDue())
+	b.watchSaves(h)
 	if !b.reached(h, h.start().Add(-core.ArmAhead)) && h.atGate() {
 		b.line.reviewSoon(h.id.Job)
 	}
@@ -105,6 +106,8 @@ func (b *book) troubleWith(p *piece) trouble {
 		t.node = j.First
 	}
 	switch {
+	case j != nil && isRefusal(p.failure): // The driver has cancelled it.
+		return trouble{why: "Slurm refused its job: " + p.failure.Error(), refusal: p.failure}
 	case p.row.Ending.GetDetail() != "" && b.viewed <= p.scansBefore && !b.reached(h, h.start().Add(-leastLeadTime)):
 		return trouble{} // The next scan may show that a crash of Slurm has lost its job.
 	case p.row.Ending.GetDetail() != "":

@@ -55,6 +55,10 @@ func (b *book) waitFor(p *piece) core.Time {
 	}
 	// While the fault is likelier this side of the network, it waits until the fence. Past that, waiting saves no work.
 	doubted := min(max(p.suspected, v.lostCluster).Add(timeout), p.heard.Add(pilot.FenceTime))
+	if b.unprivileged() {
+		// A login may stay closed for hours, while the pilot hears from Slurm that it goes on.
+		doubted = max(doubted, v.lostCluster.Add(timeout))
+	}
 	return max(max(p.heard, v.deaf).Add(timeout), doubted, v.heardBy)
 }
 

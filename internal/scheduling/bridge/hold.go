@@ -55,6 +55,8 @@ type hold struct {
 	fallback *wire.Fallback
 	// reported is what the parent last heard.
 	reported *wire.Report
+	// savedAt is when its row last changed.
+	savedAt core.Time
 	// timer fires the next step at due.
 	timer timers.Timer
 	due   core.Time
@@ -64,7 +66,7 @@ func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.Job, uint
 
 func (h *hold) save() {
 	h.env.Put(h.key(), h.row)
-	h.changed = true
+	h.changed, h.savedAt = true, h.env.Now()
 }
 
 // owns reports whether a label is of any attempt of a workflow. What an earlier one has in
@@ -132,13 +134,40 @@ func (h *hold) mayMove() bool {
 	return row.Phase == placed || h.atGate() && h.mayStartSoon()
 }
 
-// mayStartSoon reports whether Slurm has saved all the pilots. A crash would kill one that it had not, and lose what became of it.
+// mayStartSoon reports whether a scan will have shown that Slurm has saved all the pilots, by a start that is agreed now.
+// A crash would kill one that it had not, and lose what became of it.
 func (h *hold) mayStartSoon() bool {
-	return !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.saved() })
+	return !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.saved() && (p.seen == 0 || h.env.Now() < p.agreeFrom()) })
 }
 
-func (p *piece) saved() bool {
-	return p.seen != 0 && p.hold.view.at >= p.seen.Add(saveTime)
+func (p *piece) saved() bool { return p.seen != 0 && p.hold.view.at >= p.seen.Add(saveTime) }
+
+// agreeFrom lets the end of that wait overlap the arming, as far as Slurm's scans are quick.
+func (p *piece) agreeFrom() core.Time {
+	if overlap := core.ArmAhead - callGap/4 - 2*p.hold.scanTime; overlap > 0 {
+		return p.seen.Add(saveTime - overlap)
+	}
+	return core.Never
+}
+
+// awaitsSave reports whether that scan has yet to come, for a start that has left time for it.
+func (h *hold) awaitsSave() bool {
+	return slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.saved() && p.seen.Add(saveTime) < h.start() })
+}
+
+// watchSaves has a hold woken when a start can be agreed, and Slurm scanned as soon as it has saved each pilot.
+func (b *book) watchSaves(h *hold) {
+	for _, p := range h.pieces {
+		if p.seen == 0 || p.saved() {
+			continue
+		}
+		if at := p.agreeFrom(); at != core.Never {
+			b.reached(h, at)
+		}
+		if b.reached(h, p.seen.Add(saveTime)) && b.fresh() && b.scans == b.viewed {
+			b.hurry = true
+		}
+	}
 }
 
 // atGate reports whether every piece could start at once, with Slurm there to serve it.
@@ -170,7 +199,7 @@ func (h *hold) describe() *wire.Report {
 	case row.Kept != row.Committed.GetRevision():
 		// A commit counts only once a crash of Slurm could not undo it.
 		r.Phase, r.Tentative = phaseOf(row.Kept), row.Committed.Revision
-	case row.Tentative == nil && h.near() && h.atGate() && h.alerted() && !h.awaitsTrim():
+	case row.Tentative == nil && h.near() && h.atGate() && h.alerted() && !h.awaitsTrim() && !h.awaitsSave():
 		r.Phase = wire.Phase_PHASE_READY
 	default:
 		r.Phase = phaseOf(row.Kept)

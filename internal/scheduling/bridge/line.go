@@ -62,7 +62,7 @@ func (l *line) partFor(spec *wire.Part) *part {
 	l.dropProbe(pt.spec)
 	pt.spec = spec
 	l.book.respecify(spec)
-	if l.queues(spec) {
+	if l.unprivileged() {
 		l.reviewSoon(spec.Job)
 	}
 	return pt
@@ -204,7 +204,7 @@ func (l *line) awaitsSlurm(m *wire.Ask) bool {
 		return false
 	}
 	return !l.fresh() || !l.view.covers(m.Part) ||
-		!l.queues(m.Part) && (l.env.Now().Sub(l.view.at) > staleAfter && !l.large() || !m.Dry && l.awaitsProbe(m.Part))
+		!l.unprivileged() && (l.env.Now().Sub(l.view.at) > staleAfter && !l.large() || !m.Dry && l.awaitsProbe(m.Part))
 }
 
 func (l *line) answer(m *wire.Ask) {

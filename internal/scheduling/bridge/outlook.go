@@ -72,7 +72,7 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return outlook{reason: jobspec.NoUrgency(l.cluster).Error(), refused: true}
 	} else if why := l.obstacleTo(spec); why != "" {
 		return outlook{reason: why}
-	} else if l.queues(spec) {
+	} else if l.unprivileged() {
 		return l.lookAtQueue(spec)
 	}
 	l.book.dequeue(spec.Job)

@@ -82,7 +82,7 @@ func (c *clerk) timely(all []errand, due bool) []errand {
 func (c *clerk) period() time.Duration {
 	idle := len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() && c.fence.clearSince == 0
 	switch {
-	case c.view != nil && c.view.Unprivileged && c.trouble != "" && !c.watchesClosely():
+	case c.view != nil && c.unprivileged() && c.trouble != "" && !c.watchesClosely():
 		return idlePeriod
 	case c.view != nil && c.trouble == "" && (c.view.Unprivileged || c.large()) && !c.watchesClosely():
 		if idle {
@@ -108,7 +108,7 @@ func (c *clerk) watchesClosely() bool {
 func (h *hold) awaitsScan() bool {
 	now, row := h.env.Now(), h.row
 	switch {
-	case len(h.abandoned) > 0, row.Phase == launched && row.Committed != nil && (!h.queued() || now >= h.start().Add(-idlePeriod)):
+	case len(h.abandoned) > 0, row.Phase == launched && row.Committed != nil && now >= h.start().Add(-idlePeriod):
 		return true
 	case row.Phase == placed:
 		r := h.untested()
@@ -121,6 +121,9 @@ func (h *hold) awaitsScan() bool {
 		case status.Ended != 0:
 			return status.Fence != 0 && now < core.Time(status.Ended).Add(quietPeriod) || status.Unheard != "" && now < core.Time(status.Ended).Add(2*goneAfter)
 		}
-		return p.row.Ending != nil || p.kill() != 0 || p.latest.GetKill() != 0 || p.latest.GetMissing() != "" || p.silence() >= callGap
+		// A grace or a silence may last for hours, and only its beginning is watched.
+		ending := p.row.Ending != nil || p.kill() != 0 || p.row.Provisional
+		return ending && now < h.savedAt.Add(quietPeriod) || p.latest.GetKill() != 0 && p.row.Status.Outcome == 0 && p.kill() == 0 ||
+			callGap <= p.silence() && p.silence() < quietPeriod
 	})
 }

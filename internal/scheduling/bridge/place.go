@@ -14,7 +14,7 @@ func (b *book) Hold(m *wire.Hold) {
 	atGate := false
 	switch {
 	case b.obstacleTo(m.Part) != "":
-	case h == nil && b.queues(m.Part):
+	case h == nil && b.unprivileged():
 		if b.standing[m.Part.Job] == nil && len(m.Tasks) == len(m.Part.Pieces) {
 			h = b.claimPilots(m)
 			atGate = h != nil

@@ -105,6 +105,17 @@ func limitWith(spec *wire.Part, piece *tuttiv1.Piece, idle time.Duration) time.D
 	return wholeMinutes(idle + stageTime(spec) + driftOf(spec) + limitOf(spec, piece) + tailOf(spec))
 }
 
+// queueErrands submits the pilots that an unclaimed hold lacks. It adds to atLimit an owner who has too many jobs, whose
+// later pilots then wait. So Slurm is asked about only one, and each cluster takes the owner's workflows in the same order.
+func (b *book) queueErrands(h *hold, atLimit map[string]bool) (errands []errand) {
+	for _, p := range h.pieces {
+		if user := h.row.Part.User; h.unclaimed() && !p.deferred() && p.job() == nil && p.latest == nil && !atLimit[user] {
+			errands, atLimit[user] = append(errands, b.submitQueued(p)), errors.Is(p.failure, ErrTooManyJobs)
+		}
+	}
+	return errands
+}
+
 // submitQueued returns the errand that puts a pilot in the queue. It asks for time to wait as long as it may,
 // and lets Slurm cut that short to start it sooner. A pilot that has left before insists on more.
 func (b *book) submitQueued(p *piece) errand {

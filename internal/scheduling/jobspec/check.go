@@ -90,6 +90,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkGrace(spec, s.Policy.MaxGrace),
 		checkRetries(spec),
 		checkDeadline(spec),
+		checkMaxIdle(spec, s.Policy.MaxLimit),
 		checkAfter(spec.After),
 		checkCounterparts(spec),
 	)

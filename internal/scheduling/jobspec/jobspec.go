@@ -182,6 +182,7 @@ func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
 		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(), Gpus: status.GetAllGpus(),
 		Waiting: status.GetWaiting(), Ready: status.GetReady(), LastWords: status.GetLastWords(), HostJob: status.GetHostJob(), Portion: status.GetPortion(),
+		Idle: time.Duration(status.GetIdle()).Seconds(),
 	}
 	if outcome := status.GetDismissed(); outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		run.Dismissed = StateOf(outcome)

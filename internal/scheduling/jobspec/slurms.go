@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
+	"tutti/internal/text/units"
 )
 
 // SlurmWords returns the settings of an option that only a cluster's own Slurm reads, as key=value.
@@ -17,6 +19,16 @@ func SlurmWords(option *tuttiv1.Piece) (words []string) {
 		}
 	}
 	return words
+}
+
+// leastMaxIdle leaves a pilot time to agree a start with its partners.
+const leastMaxIdle = time.Minute
+
+func checkMaxIdle(spec *tuttiv1.JobSpec, most time.Duration) error {
+	if spec.MaxIdle != 0 && !within(spec.MaxIdle, leastMaxIdle.Seconds(), most.Seconds()) {
+		return fmt.Errorf("max_idle must be from %s to %s on this site, not %.12g seconds", units.FormatDuration(leastMaxIdle), units.FormatDuration(most), spec.MaxIdle)
+	}
+	return nil
 }
 
 // checkSlurmWords refuses those that are malformed, or that would be ignored.

@@ -160,7 +160,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 	for _, pt := range parts {
 		pt.wire.StopsWithin = stopsWithin(spec)
 		if script := pieces[pt.pieces[0]].Script; pt.link.cluster.Slurm != nil {
-			pt.wire.Name = spec.Name
+			pt.wire.Name, pt.wire.MaxIdle = spec.Name, int64(core.DurationOf(spec.MaxIdle))
 			if script != nil {
 				pt.wire.Gid = script.Gid
 			}

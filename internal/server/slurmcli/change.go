@@ -72,12 +72,15 @@ func (c *Client) Submit(s bridge.Submission) error {
 	if err != nil {
 		return err
 	}
+	changed := func(job record) string { return c.harmfulChange(config, s, job) }
 	if s.Ticket == nil {
 		cmd.Args = append(cmd.Args, "--begin=now+520weeks", "--comment="+rankComment)
 		if err = c.checkAdmission(config, s.Label, cmd); err == nil {
+			cmd.changed = changed
 			_, err = c.submit(cmd)
 		}
 	} else if err = c.makePilot(&cmd, s); err == nil {
+		cmd.changed = changed
 		err = c.submitPilot(cmd)
 	}
 	return sorted(err)
@@ -182,7 +185,7 @@ func (c *Client) sbatch(label string, args ...string) Command {
 
 func (c *Client) submit(cmd Command) (uint64, error) {
 	output, err := c.run(cmd)
-	if says(err, "SubmitJob", "job submit limit") {
+	if says(err, "SubmitJob") { // Slurm names each limit of its own. A refusal that only speaks of limits is a plug-in's.
 		return 0, fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
 	} else if err != nil {
 		return 0, err
@@ -190,7 +193,7 @@ func (c *Client) submit(cmd Command) (uint64, error) {
 	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")
 	number, err := strconv.ParseUint(id, 10, 64)
 	if err == nil {
-		err = c.checkName(number, cmd.owner)
+		err = c.checkUnchanged(number, cmd)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/text/hostlist"
 )
 
 // Plug-ins and new versions of Slurm refuse jobs in words of their own. So the lists here name
@@ -58,13 +59,64 @@ func says(err error, phrases ...string) bool {
 	return err != nil && slices.ContainsFunc(phrases, func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 
-// checkName cancels a job that a plug-in has just renamed. No scan would find it, so it would be submitted without end.
-func (c *Client) checkName(id uint64, owner string) error {
-	jobs, _ := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", id)) // The next one is checked too.
-	if len(jobs) != 1 || jobs[0]["UserName"] != owner || c.labelOf(jobs[0]["Name"]) != "" {
+// checkUnchanged cancels a job that a plug-in has just made useless. No scan would find one that it has renamed, so that
+// would be submitted without end. For the others a workflow would wait for ever.
+func (c *Client) checkUnchanged(id uint64, cmd Command) error {
+	jobs, _ := c.list("squeue", []string{"UserName", "Name", "Reason", "Partition", "Reservation"}, "--all", fmt.Sprint("--jobs=", id)) // The next one is checked too.
+	if len(jobs) != 1 || jobs[0]["UserName"] != cmd.owner {
 		return nil
 	}
-	return errors.Join(
-		bridge.Refusal("a plug-in of Slurm's renames its jobs: have that leave names which begin with tutti- alone"),
-		c.tell("scancel", c.onlyOf(owner), fmt.Sprint(id)))
+	var change string
+	if c.labelOf(jobs[0]["Name"]) == "" {
+		change = "renames its jobs: have that leave names which begin with tutti- alone"
+	} else if cmd.changed != nil {
+		change = cmd.changed(jobs[0])
+	}
+	if change == "" {
+		return nil
+	}
+	return errors.Join(bridge.Refusal("a plug-in of Slurm's "+change), c.tell("scancel", c.onlyOf(cmd.owner), fmt.Sprint(id)))
+}
+
+// harmfulChange says how Slurm's record of a new job differs from its submission, if it can no longer do its work.
+// A pilot in the queue that is held may yet be released, like any job of its owner's.
+func (c *Client) harmfulChange(config *config, s bridge.Submission, job record) string {
+	const advice = ": have that leave jobs whose names begin with tutti- alone"
+	queued := s.Ticket != nil && s.Reservation == ""
+	switch partition := job.text("Partition"); {
+	case !queued && strings.HasPrefix(job["Reason"], "JobHeld"):
+		return "holds its jobs" + advice
+	case s.Reservation != "" && job.text("Reservation") != c.prefix+s.Reservation:
+		return "takes its jobs out of their reservations" + advice
+	case s.Ticket != nil && partition != config.partition && !config.serves(partition, s):
+		return fmt.Sprintf("moves its jobs to the partition %.80s, which has other nodes: name that partition for the piece", partition)
+	}
+	return ""
+}
+
+// serves reports whether a pilot would get nodes that the bridge expects, in a list of partitions that it did not ask for.
+func (c *config) serves(partitions string, s bridge.Submission) bool {
+	setOf := func(lists ...string) map[string]bool {
+		set := map[string]bool{}
+		for _, list := range lists {
+			names, _ := hostlist.Expand(list) // Slurm or the bridge wrote it.
+			for _, name := range names {
+				set[name] = true
+			}
+		}
+		return set
+	}
+	wanted, known, usable := setOf(s.Names), setOf(s.Names, s.Excluded), int32(0)
+	var lists []string
+	for name := range strings.SplitSeq(partitions, ",") {
+		lists = append(lists, c.partitions.text(name))
+	}
+	for name := range setOf(lists...) {
+		if wanted[name] {
+			usable++
+		} else if s.Reservation == "" && !known[name] {
+			return false
+		}
+	}
+	return usable >= s.Size
 }

@@ -96,6 +96,8 @@ type Command struct {
 	as *syscall.Credential
 	// owner is the name of the user whose job it submits.
 	owner string
+	// changed, unless it is nil, says how a plug-in has made that job useless, or returns "".
+	changed func(job record) string
 }
 
 // A Result is what came of a command.
