@@ -25,10 +25,8 @@ const (
 	leastPatience = 2 * time.Minute
 	// leastIdle is the shortest wait at the gate for which a job's limit must have room.
 	leastIdle = 30 * time.Second
-	// yieldAfter is how long a pilot may idle on nodes for which Slurm has planned an older workflow's, or
-	// for partners that are not expected within farOff, nor within twice its patience.
+	// yieldAfter is how long a pilot may idle on nodes for which Slurm has planned an older workflow's.
 	yieldAfter = time.Minute
-	farOff     = 20 * time.Minute
 	// A piece that is expected is deferred for at most longestDeferral times as long as its part had waited.
 	longestDeferral = 4
 	// maxQueued bounds the parts that have pilots in the queue.
@@ -315,15 +313,12 @@ func (b *book) reasonToLeave(p *piece) string {
 		}
 		return ""
 	}
-	switch pt := b.line.parts[h.id.Job]; {
+	switch {
 	case !b.link.Up() && b.reached(h, b.link.LeaseEnd()):
 		return "the cluster lost touch with the parent"
 	case b.reached(h, min(arrived.Add(h.waitedBy(arrived)), p.latestStart().Add(-core.ArmAhead-stageTime(h.row.Part)))):
 		return "its partners did not come in time"
-	case !b.reached(h, arrived.Add(yieldAfter)):
-	case pt != nil && pt.aim.start > b.env.Now().Add(max(farOff, 2*h.waitedBy(arrived))):
-		return "its partners were far off"
-	case b.blocksElder(p):
+	case b.reached(h, arrived.Add(yieldAfter)) && b.blocksElder(p):
 		return "an older workflow needed its nodes"
 	}
 	return ""
