@@ -61,6 +61,10 @@ These are single runs on real processes, with a network namespace for each machi
 | The same for one of two behind relays | | 29.6 s and 35.7 s |
 | No schedulers for three timeouts or more, while every agent is killed and restarted in turn | | nothing frozen |
 
+In the simulator, with a timeout of 30 s, 32 of 100,000 machines died together, an arbiter and two relays among them. A job of 50,000 nodes ran again 36.5 s later.
+
+`check run --plan machines --own-agents --relays --for 420s` judged 6,404 jobs at a load average of 200 to 400. It failed one rule, as 151 of 72,825 answers took over 2 s. We did not repeat it on a quiet host.
+
 | Packets a second for each of 12 agents, over 2 minutes | Before | With keepalives each 30 s | Each 10 minutes |
 | --- | --- | --- | --- |
 | idle | 15.99 | 17.17 | 16.07 |
@@ -88,4 +92,4 @@ The guards can: each knows when it last heard its pilot, and already calls the b
 The first model kept absolute times and messages in flight, and did not end in 200 s. Delivering a vouch at once is the worst case for safety, so the messages went, and deadlines became the ticks that are left.
 
 The explorer's bit 39 adds what the model lacks: relays, drifting clocks, cuts in one direction, and a deposed leader that wakes beside the machine. It holds each run to the time bound, or to no freeze, where those are promised.
-It catches a leader that does not await vouches, and a vouch that thaws, within seven seeds. A search of a few minutes did not catch heartbeats that count without a confirmed leader. By reading, a leader that wakes has lost its session, and cannot get the order out that would let the next one's heartbeats count.
+It catches a leader that does not await vouches, and a vouch that thaws, within seven seeds, and arbiters that never refuse within 26. A search of a few minutes did not catch heartbeats that count without a confirmed leader. By reading, a leader that wakes has lost its session, and cannot get the order out that would let the next one's heartbeats count.
