@@ -82,3 +82,6 @@ A model that had not written the code found four more, each on real processes:
 - **A machine that could not see the folder of submission made one,** and the job completed with nothing at home. Only the piece's folder is made now, and the other is looked for before the run.
 - **A paused receiver wrote over a finished job's files.** The third invariant holds only while the file is partial: the next try renames it, and the paused one still has it open. I had checked for a pause once for each block, and small files are nearly always between that check and their write.
   The check now comes just before each write and rename. That leaves a pause between the check and its system call. A partial file for each try would close that for writes, but would make every resumption a copy, and open the same gap for renames.
+
+Its second round found two with no fault at all. An array whose tasks each updated a file of their inputs lost 23 results of 24, since every task's copy put the old files back. That is refused now. Copying an array's inputs once would be better, but tasks may have dependencies of their own.
+And a copy within one folder rewrote its owner's absolute link as a relative one, because only files were checked for being the very same.

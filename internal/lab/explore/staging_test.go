@@ -15,6 +15,10 @@ import (
 
 func TestSeedsWithStagingKeepEveryPromise(t *testing.T) {
 	t.Parallel()
+	// A listing comes in a new leader's first batch.
+	if result := Run(288232575174967468, nil); result.Err != nil {
+		t.Error(result.Err)
+	}
 	for _, bits := range []uint64{stagingSeeds, stagingSeeds | facilitySeeds} {
 		Many(t.Context(), bits, 30, runtime.GOMAXPROCS(0), func(result Result) {
 			if result.Err != nil {

@@ -44,6 +44,9 @@ func checkStaging(s *site.Site, spec *tuttiv1.JobSpec) error {
 			if c := s.Cluster(option.Cluster); c != nil && Stages(ScriptOf(piece, option)) {
 				err = cmp.Or(err, CanStage(c))
 			}
+			if err == nil && spec.Array != nil && spec.Array.Throttle != 1 {
+				err = checkSharedByTasks(option.Script)
+			}
 			if err != nil {
 				return inPiece(spec.Pieces, i, inOption(n, err))
 			}
@@ -58,6 +61,17 @@ func checkStaging(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return errors.New("a booking cannot have stage_in or stage_out, since its start is promised before any copy: stage with an earlier job, and book without")
 	}
 	return checkText("the folder of submission", spec.StageDir, MaxPath)
+}
+
+// checkSharedByTasks refuses inputs that are results too. Each task's copy of them would put old files back under the others.
+func checkSharedByTasks(script *tuttiv1.Script) error {
+	results := CleanPaths(script.GetStageOut())
+	for _, input := range CleanPaths(script.GetStageIn()) {
+		if i := slices.IndexFunc(results, func(result string) bool { return Overlap(input, result) }); i >= 0 {
+			return fmt.Errorf("an array's tasks share one folder, so its stage_in %.80q would replace their results in %.80q: write results to another path, or submit a job for each task with its own dir", input, results[i])
+		}
+	}
+	return nil
 }
 
 // CanStage refuses a cluster on which nothing can act as a job's owner until its job runs.

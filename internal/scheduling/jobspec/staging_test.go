@@ -17,7 +17,10 @@ func TestWhatCannotBeStagedIsRefused(t *testing.T) {
 	if err := Check(s, 0, staging("/home", "data/", "./data2", "a..b"), "ann", false); err != nil {
 		t.Error(err)
 	}
+	array := staging("/home", "state/new")
+	array.Array, array.Pieces[0].Script.StageIn = &tuttiv1.Array{Indices: "1-3"}, []string{"state/"}
 	for words, bad := range map[string]*spec{
+		"tasks share one folder":      array,
 		`cannot stage "../x"`:         staging("/home", "../x"),
 		`cannot stage "a/../b"`:       staging("/home", "a/../b"),
 		`cannot stage "/etc"`:         staging("/home", "/etc"),

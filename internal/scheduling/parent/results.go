@@ -27,7 +27,7 @@ const notHome = "its results are not all home: "
 
 type results struct {
 	row *rows.ParentResults
-	// copies and summary are nil until it has begun. The summary is the archive's, with their progress.
+	// copies is nil until it has begun, and summary until it is needed. The summary is the archive's, with their progress.
 	copies  copies
 	summary *tuttiv1.Summary
 	begin   timers.Timer
@@ -134,10 +134,7 @@ func (r *runner) hearOfResults(res *results) {
 		r.settleResults(res, "", tuttiv1.State_STATE_FAILED)
 		return
 	}
-	if res.summary == nil {
-		res.summary = r.finished(res.row.Job).GetSummary()
-	}
-	if res.summary = proto.CloneOf(res.summary); res.summary != nil {
+	if res.summary = proto.CloneOf(r.summaryWith(res)); res.summary != nil {
 		var reason string
 		if res.summary.Staging, reason = res.copies.describe(r.env.Now()); res.withholds() {
 			res.summary.State, res.summary.Reason, res.summary.Ended = tuttiv1.State_STATE_RUNNING, reason, 0
@@ -221,10 +218,18 @@ func (g *registry) showResults(job *tuttiv1.Job) *tuttiv1.Job {
 	return job
 }
 
+// summaryWith returns the workflow's, or nil if it has expired. A listing may come before the copies have begun.
+func (g *registry) summaryWith(res *results) *tuttiv1.Summary {
+	if res.summary == nil {
+		res.summary = g.showResults(g.finished(res.row.Job)).GetSummary()
+	}
+	return res.summary
+}
+
 // listResults adds the workflows whose ends are withheld. Those that a request names are read from the archive anyway.
 func (g *registry) listResults(ls *listing) {
 	for _, id := range slices.Sorted(maps.Keys(g.staging.results)) {
-		if res := g.staging.results[id]; res.withholds() && res.summary != nil && ls.admits(res.summary.User) {
+		if res := g.staging.results[id]; res.withholds() && g.summaryWith(res) != nil && ls.admits(res.summary.User) {
 			if ls.unknown[id] = res.summary; len(ls.request.Ids) == 0 && !ls.request.Stopping {
 				ls.live = append(ls.live, res.summary)
 			}

@@ -46,16 +46,19 @@ func modeOf(e *wire.CopyFrame_Entry) fs.FileMode { return fs.FileMode(e.Mode) }
 func entryOf(info fs.FileInfo) *wire.CopyFrame_Entry {
 	stat := info.Sys().(*syscall.Stat_t)
 	e := &wire.CopyFrame_Entry{Mode: uint32(info.Mode() & (fs.ModeType | fs.ModePerm))}
+	if !info.IsDir() {
+		e.Modified, e.Inode, e.Changed = info.ModTime().UnixNano(), stat.Ino, stat.Ctim.Nano()
+	}
 	if info.Mode().IsRegular() {
-		e.Size, e.Modified, e.Inode, e.Changed = info.Size(), info.ModTime().UnixNano(), stat.Ino, stat.Ctim.Nano()
+		e.Size = info.Size()
 	}
 	return e
 }
 
-// isVersion reports whether a file is the very one that was listed, and unchanged.
+// isVersion reports whether a file or a link is the very one that was listed, and unchanged.
 func isVersion(info fs.FileInfo, e *wire.CopyFrame_Entry) bool {
 	now := entryOf(info)
-	return info.Mode().IsRegular() && now.Size == e.Size && now.Modified == e.Modified && now.Inode == e.Inode && now.Changed == e.Changed
+	return now.Mode == e.Mode && now.Size == e.Size && now.Modified == e.Modified && now.Inode == e.Inode && now.Changed == e.Changed
 }
 
 // list opens and walks the named paths. The results that there are must come home even if others are missing, so that trouble is returned apart.

@@ -176,6 +176,9 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 	case mode.IsRegular():
 		return r.ask(index, fresh, offers)
 	case mode.Type() == fs.ModeSymlink && staysInside(name, string(e.Target)):
+		if info, err := to.root.Lstat(name); err == nil && isVersion(info, e) {
+			return nil
+		}
 		return to.blame("make the link", e, makeLink(to.root, name, string(e.Target), r.partialOf(to, e)))
 	}
 	return errGarbled

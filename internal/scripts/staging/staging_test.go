@@ -319,6 +319,7 @@ func TestAFileThatChangesAsItIsReadDoesNotAppear(t *testing.T) {
 func TestNothingCrossesWithinOneFolder(t *testing.T) {
 	r := newRig(t, ".")
 	write(t, r.from.Dir, "a", 8*blockSize, 0o666)
+	must(t, os.Symlink(r.from.Dir+"/a", r.from.Dir+"/absolute"))
 	r.to.Dir = r.from.Dir
 	before := describe(t, r.from.Dir)
 	if r.succeed(); r.sent.Load() > blockSize/4 || !maps.Equal(before, describe(t, r.from.Dir)) {
