@@ -10,6 +10,7 @@ import select
 import socket
 import ssl
 import struct
+import tempfile
 import threading
 import time
 import tomllib
@@ -90,6 +91,8 @@ class Scheduler:
     group: int
     addresses: list[str]
     leader: str
+    # The placement rises whenever the scheduler gains or moves replicas.
+    placement: int = 0
     idle: dict[str, list[Connection]] = field(default_factory=dict)
 
 
@@ -107,6 +110,12 @@ class Site:
         self.schedulers: list[Scheduler] = []
         self._adopt(tomllib.loads(text.partition("-----BEGIN")[0])["scheduler"])
         self._answered = self.schedulers[0]
+        # Addresses that are newer than the credential are noted beside it, by the commands and by this client.
+        self._hints = credential.with_name(f".{credential.name}.python-addresses")
+        for hints in (credential.with_name(f".{credential.name}.addresses"), self._hints):
+            with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
+                if hints.is_file():
+                    self._adopt(json.loads(hints.read_bytes())["schedulers"][: len(self.schedulers)])
 
     def close(self) -> None:
         for scheduler in self.schedulers:
@@ -120,9 +129,10 @@ class Site:
             for group, entry in enumerate(listed):
                 if group == len(self.schedulers):
                     self.schedulers.append(Scheduler(entry["name"], group, entry["addresses"], entry["addresses"][0]))
-                elif (known := self.schedulers[group]).name == entry["name"]:
+                if (known := self.schedulers[group]).name == entry["name"]:
                     # Whoever told of them may have an old site file, so the former addresses stay.
                     known.addresses = list(dict.fromkeys(known.addresses + entry["addresses"]))
+                    known.placement = max(known.placement, entry.get("placement", 0))
 
     def _learn(self, scheduler: Scheduler, address: str) -> None:
         """Asks a replica where all the schedulers are."""
@@ -132,6 +142,11 @@ class Site:
         ):
             asking.request("GET", "/directory")
             self._adopt(json.load(asking.getresponse())["schedulers"])
+            listed = [{"name": known.name, "addresses": known.addresses} for known in self.schedulers]
+            with tempfile.TemporaryDirectory(dir=self._hints.parent) as folder:
+                draft = Path(folder, "addresses")
+                draft.write_text(json.dumps({"schedulers": listed}))
+                draft.replace(self._hints)
 
     def scheduler(self, group: int, deadline: Deadline) -> Scheduler | None:
         """Returns the one with a number, even if it is newer than the credential."""
@@ -188,6 +203,8 @@ class Site:
         if miss.pause:
             deadline.sleep(miss.pause)
             return address
+        if miss.leader and miss.leader not in scheduler.addresses:
+            self._learn(scheduler, address)  # The scheduler has gained a replica.
         addresses = scheduler.addresses
         if tries % len(addresses) == 0:
             deadline.sleep(min(0.025 + age / 16, 1))
@@ -227,7 +244,8 @@ class Site:
             raise
         if not response.will_close:
             scheduler.idle.setdefault(address, []).append(connection)
-        if int(response.headers.get("Tutti-Clusters", 0)) >= len(self.schedulers):
+        clusters, placement = (int(response.headers.get(name, 0)) for name in ("Tutti-Clusters", "Tutti-Placement"))
+        if clusters >= len(self.schedulers) or placement > scheduler.placement:
             self._learn(scheduler, address)
         if response.status != http.client.OK:
             raise _judge(answer, dict(response.headers))
