@@ -48,7 +48,13 @@ var readings = map[string]reading{
 	},
 
 	"docs/operations.md": {ownSite: true},
-	"docs/slices.md":     {ownSite: true},
+	"docs/notices.md": {
+		ownSite: true,
+		swap:    map[string]string{"/etc/tutti": "{home}", "/usr/sbin/sendmail": "{home}/sendmail"},
+		before:  `printf '%s\n' '#!/bin/sh' '{ echo "$@"; cat; } >> "${0%/*}/mail"' > sendmail; chmod +x sendmail`,
+		after:   `until grep -s '^Subject: Job .* (trial) has failed$' mail; do sleep 0.2; done; grep -x -- '-i -- ann@example.org' mail`,
+	},
+	"docs/slices.md": {ownSite: true},
 	"docs/deploying.md": {
 		notRun:  map[string]string{"packaging/release": needsSystemd, "rsync": needsMachines},
 		ownSite: true,

@@ -631,6 +631,11 @@ type JobSpec struct {
 	// RetryOn lists exit codes after which the job is requeued, and does not fail. Retries is how often, by default 3 times.
 	RetryOn []int32 `protobuf:"varint,8300,rep,packed,name=retry_on,json=retryOn,proto3" json:"retry_on,omitempty"`
 	Retries int32   `protobuf:"varint,8301,opt,name=retries,proto3" json:"retries,omitempty"`
+	// Notify names the events of which the site's program is to send a notice: those of a JobEvent, "end" for any final
+	// state, or "soon" for ten minutes before a promised start. That implies fixed_start. An array sends one, at its end.
+	Notify []string `protobuf:"bytes,590,rep,name=notify,proto3" json:"notify,omitempty"`
+	// NotifyTo has users' names or mail addresses, with commas between them. By default it is the owner.
+	NotifyTo string `protobuf:"bytes,591,opt,name=notify_to,json=notifyTo,proto3" json:"notify_to,omitempty"`
 	// Urgent starts the job as soon as stopping preemptible ones allows, for an account that has the right. It goes to the parent.
 	Urgent bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Preemptible lets the job be stopped, with its grace, for an urgent one. It is then requeued.
@@ -847,6 +852,20 @@ func (x *JobSpec) GetRetries() int32 {
 		return x.Retries
 	}
 	return 0
+}
+
+func (x *JobSpec) GetNotify() []string {
+	if x != nil {
+		return x.Notify
+	}
+	return nil
+}
+
+func (x *JobSpec) GetNotifyTo() string {
+	if x != nil {
+		return x.NotifyTo
+	}
+	return ""
 }
 
 func (x *JobSpec) GetUrgent() bool {
@@ -1932,6 +1951,8 @@ type Summary struct {
 	// NodeSeconds is what a finished job used, over all its attempts.
 	NodeSeconds float64 `protobuf:"fixed64,18,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	Comment     string  `protobuf:"bytes,19,opt,name=comment,proto3" json:"comment,omitempty"`
+	// Warning, in the answer to a Submit, says what the job has asked for and will not get.
+	Warning string `protobuf:"bytes,590,opt,name=warning,proto3" json:"warning,omitempty"`
 	// Silence is set if the state is STATE_UNKNOWN.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Piece is what an ordinary job asks for, less its script, if a listing wants it.
@@ -2143,6 +2164,13 @@ func (x *Summary) GetNodeSeconds() float64 {
 func (x *Summary) GetComment() string {
 	if x != nil {
 		return x.Comment
+	}
+	return ""
+}
+
+func (x *Summary) GetWarning() string {
+	if x != nil {
+		return x.Warning
 	}
 	return ""
 }
@@ -7955,7 +7983,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x9e\a\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xd5\a\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7985,6 +8013,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01\x12\x1a\n" +
 	"\bretry_on\x18\xec@ \x03(\x05R\aretryOn\x12\x19\n" +
 	"\aretries\x18\xed@ \x01(\x05R\aretries\x12\x17\n" +
+	"\x06notify\x18\xce\x04 \x03(\tR\x06notify\x12\x1c\n" +
+	"\tnotify_to\x18\xcf\x04 \x01(\tR\bnotifyTo\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1a\n" +
 	"\bmax_idle\x18\xe0+ \x01(\x01R\amaxIdle\x12\x1b\n" +
@@ -8101,7 +8131,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\b\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\x90\t\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -8126,7 +8156,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\varray_index\x18\x11 \x01(\rR\n" +
 	"arrayIndex\x12!\n" +
 	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
-	"\acomment\x18\x13 \x01(\tR\acomment\x12+\n" +
+	"\acomment\x18\x13 \x01(\tR\acomment\x12\x19\n" +
+	"\awarning\x18\xce\x04 \x01(\tR\awarning\x12+\n" +
 	"\asilence\x18( \x01(\v2\x11.tutti.v1.SilenceR\asilence\x12%\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\x12&\n" +
 	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\x12\x18\n" +

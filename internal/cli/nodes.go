@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,10 @@ func newNodesCommand() *cobra.Command {
 		Long: `Show nodes by cluster, kind and state. A node is idle, busy, down, draining (it is
 finishing its last job), drained, or in maintenance. For a moment after a change of
 leader it may be unknown. If a cluster does not answer, the others are still shown,
-and the exit code is 5.`,
+and the exit code is 5.
+
+For a partner's cluster, named as SITE/CLUSTER, it shows the kinds of node that are
+offered. The partner does not tell their names, or which are busy.`,
 		Example: `  tutti nodes
   tutti nodes -M basalt --json | jq -r '.[] | select(.drained) | .names'`,
 		Args: cobra.NoArgs,
@@ -44,6 +48,9 @@ and the exit code is 5.`,
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
 		rows, err := client.Each(ctx, v.Client, *clusters, func(ctx context.Context, cluster string) ([]nodeSetJSON, error) {
+			if strings.Contains(cluster, "/") {
+				return v.offeredNodes(ctx, cluster)
+			}
 			nodes, err := v.Nodes(ctx, cluster)
 			return eachAsJSON(nodes.GetSets(), func(s *tuttiv1.NodeSet) nodeSetJSON {
 				return nodeSetJSON{
@@ -58,8 +65,29 @@ and the exit code is 5.`,
 		table.Widest = 120 // Descriptions and reasons are often long.
 		table.Add("CLUSTER", "STATE", "COUNT", "EACH NODE", "REASON", "NODES")
 		for _, r := range rows {
-			table.Add(r.Cluster, r.State, fmt.Sprint(r.Count), r.Description, cmp.Or(r.Reason, r.Window, "-"), r.Names)
+			table.Add(r.Cluster, r.State, fmt.Sprint(r.Count), r.Description, cmp.Or(r.Reason, r.Window, "-"), cmp.Or(r.Names, "-"))
 		}
 		return errors.Join(err, table.Print(v.stdout))
 	})
+}
+
+// offeredNodes gives what a partner last said of one of its clusters.
+func (v *userVerb) offeredNodes(ctx context.Context, name string) ([]nodeSetJSON, error) {
+	partners, err := v.Partners(ctx, &tuttiv1.PartnersRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, partner := range partners {
+		for _, cluster := range partner.Terms.GetClusters() {
+			if partner.Name+"/"+cluster.Name != name || partner.State == tuttiv1.Partner_STATE_ENDED {
+				continue
+			} else if cluster.KeepsSlurm {
+				return nil, fmt.Errorf("%s keeps its own Slurm, and its site does not tell which nodes that has", name)
+			}
+			return eachAsJSON(cluster.Kinds, func(kind *tuttiv1.Piece) nodeSetJSON {
+				return nodeSetJSON{Cluster: name, State: "offered", Count: kind.Nodes, Description: site.Need(kind).String()}
+			}), nil
+		}
+	}
+	return nil, badInput(fmt.Errorf("no partner offers the cluster %.80q: `tutti partner list` shows those that are offered", name))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const slurmScript = `#!/bin/bash
-#SBATCH -J sim -t 24:00 -p corvid -n 129 --mem-per-cpu=1G --gres=gpu:a100:2 --mail-type=END
+#SBATCH -J sim -t 24:00 -p corvid -n 129 --mem-per-cpu=1G --gres=gpu:a100:2 --mail-type=END,TIME_LIMIT_90
 ./app
 `
 
@@ -35,7 +35,7 @@ func TestCheckNeedsNoServer(t *testing.T) {
 		code           int
 		stdout, stderr string
 	}{
-		{"--json job.sh", 0, `{"name":"sim","limit":1440,"pieces":[{"cluster":"corvid","nodes":3,"cpus":43,"memory":"43G","gpus":2,"gpu_type":"a100"}]`, "warning: job.sh:2: --mail-type is ignored"},
+		{"--json job.sh", 0, `{"name":"sim","limit":1440,"pieces":[{"cluster":"corvid","nodes":3,"cpus":43,"memory":"43G","gpus":2,"gpu_type":"a100"}]`, "warning: job.sh:2: --mail-type's \"TIME_LIMIT_90\" is ignored"},
 		{"--json job.sh -J mine -t 90s -M tern -N 5 --gpus 0 --memory 2G", 0, `{"name":"mine","limit":90,"pieces":[{"cluster":"tern","nodes":5,"cpus":26,"memory":"2G"}]`, ""},
 		{"--json job.sh --piece tern:1 --piece basalt:2", 0, `"limit":1440,"pieces":[{"cluster":"tern","nodes":1},{"cluster":"basalt","nodes":2}]`, "--piece replaces"},
 		{"--json het.sh", 0, `{"name":"het.sh","limit":7200,"pieces":[{"cluster":"basalt","nodes":512},{"cluster":"corvid","nodes":64,"gpus":4}]`, ""},

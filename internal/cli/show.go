@@ -93,6 +93,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(job.Spec.GetMaxIdle() != 0, "Max idle", showDuration(job.Spec.GetMaxIdle()))
 	s.addIf(summary.Urgent, "Urgent", "yes")
 	s.addIf(summary.Preemptible, "Preemptible", "yes")
+	s.addIf(len(spec.GetNotify()) > 0, "Notices", strings.Join(spec.GetNotify(), ", ")+", to "+cmp.Or(spec.GetNotifyTo(), spec.GetUser()))
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
 	s.addIf(jobspec.ExitOf(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))

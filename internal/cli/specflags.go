@@ -104,6 +104,8 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.Var(typedFlag[tuttiv1.ServiceExit]{&f.serviceExit, jobspec.ParseServiceExit, nil}, "service-exit", "`what` an error of a workflow's services means: fail, or ignore")
 	set.Var(typedFlag[*tuttiv1.Warning]{&f.warning, jobspec.ParseWarning, nil}, "signal", "send a `signal` before the limit: B:USR1@300 to the script, USR1@300 to its steps")
 	set.Var(typedFlag[float64]{&f.grace, seconds, nil}, "grace", "the `duration` from SIGTERM to SIGKILL when the job is stopped (default 5s)")
+	set.StringSliceVar(&f.job.Notify, "notify", nil, "send a notice of these `events`, such as soon,started,failed or end")
+	set.StringVar(&f.job.NotifyTo, "notify-to", "", "send it to this `address`, and not to you")
 	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
 	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")
 	set.StringVar(&f.job.Key, "key", "", "your submissions with the same `key` make one job")

@@ -52,7 +52,7 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 		case *check:
 			return v.checkOnline(ctx, spec)
 		case slurm.TestOnly:
-			return v.printPlan(ctx, spec)
+			return v.printPlan(ctx, spec, false)
 		}
 		try.Origin = flags.origin(args)
 		return v.submitAndPrint(ctx, try, *wait || flags.slurm.Wait, *quiet || flags.slurm.Quiet || flags.slurm.Parsable)
@@ -62,6 +62,9 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 
 func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet bool) error {
 	job, err := v.submit(ctx, try)
+	if job.GetWarning() != "" {
+		v.warn(job.Warning)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import warnings
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
@@ -80,6 +81,8 @@ class Client:
                 # The message's one field is a varint. No earlier try has made a job, or ever will.
                 spec["refusals"] = sum((byte & 0x7F) << 7 * place for place, byte in enumerate(stale[1:]))
             else:
+                if warning := answer["job"].get("warning"):
+                    warnings.warn(warning, stacklevel=2)
                 return Job.from_json(answer["job"])
 
     def get(self, job: Job | int) -> Job:

@@ -68,9 +68,10 @@ func Parse(filename string, data []byte) (*Site, error) {
 		return nil, err
 	}
 	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}, 0}
-	top.Allow("name", "short_ids", "policy", "parent", "account", "cluster", "facility")
+	top.Allow("name", "short_ids", "policy", "notices", "parent", "account", "cluster", "facility")
 	top.Require("name")
 	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy")), ShortIDs: top.Bool("short_ids")}
+	s.Notices = readNotices(top.Table("notices"))
 	parent := top.Table("parent")
 	parent.Allow("replicas")
 	s.Parent = r.replicas(parent)

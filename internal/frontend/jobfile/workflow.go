@@ -19,7 +19,7 @@ import (
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
 	"begin", "deadline", "max_idle", "reservation", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
-	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "retry_on", "retries", "grace", "urgent", "preemptible", "piece",
+	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "retry_on", "retries", "notify", "notify_to", "grace", "urgent", "preemptible", "piece",
 }
 
 var pieceKeys = []string{
@@ -65,6 +65,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		FixedStart: top.Bool("fixed_start"), Book: top.Bool("book"), ExitCode: int32(top.Int("exit_code", 0, 255)),
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"), KeepWaiting: top.Bool("keep_waiting"),
+		Notify: top.Words("notify"), NotifyTo: top.Word("notify_to"),
 		Urgent: top.Bool("urgent"), Preemptible: top.Bool("preemptible"),
 		RetryOn: tomlfile.Parsed(top, "retry_on", jobspec.ParseExitCodes), Retries: int32(top.Int("retries", 1, math.MaxInt32)),
 	}

@@ -22,6 +22,7 @@ var samples = map[string]string{
 	"output": "=out", "overcommit": " -n200 -N1", "parsable": "", "partition": "=corvid", "propagate": "=NONE", "quiet": "", "requeue": "",
 	"sockets-per-node": "=2", "test-only": "", "time": "=7", "tmp": "=1G -M tern", "tres-per-task": "=cpu=2", "use-min-nodes": " -N2-4",
 	"wait": "", "wait-all-nodes": "=1", "wrap": "=true", "signal": "=B:USR1@30", "grace": "=30s", "urgent": "", "preemptible": "",
+	"mail-type": "=BEGIN,FAIL", "mail-user": "=ann@example.org",
 }
 
 // Given to both parts, an option must do to each piece and to the whole what it does to an ordinary job.

@@ -34,7 +34,6 @@ type option struct {
 }
 
 const (
-	noMail     = "Tutti sends no mail"
 	noBinding  = "Tutti gives whole nodes or slices, and binds no task to a part of one"
 	noTopology = "Tutti does not know the network's layout"
 	noTuning   = "Tutti changes no setting of a node"
@@ -103,8 +102,8 @@ var options = []option{
 	{name: "job-name", short: 'J', takes: text, variable: "SBATCH_JOB_NAME"},
 	{name: "kill-on-invalid-dep", takes: amount},
 	{name: "licenses", short: 'L', takes: text, refused: "Tutti counts no licences, so the job could start without one"},
-	{name: "mail-type", takes: text, ignored: noMail},
-	{name: "mail-user", takes: text, ignored: noMail},
+	{name: "mail-type", takes: text},
+	{name: "mail-user", takes: text},
 	{name: "mcs-label", takes: text, ignored: noLabels},
 	{name: "mem", takes: amount, variable: "SBATCH_MEM_PER_NODE"},
 	{name: "mem-bind", takes: text, variable: "SBATCH_MEM_BIND", ignored: noBinding},

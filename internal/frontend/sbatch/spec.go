@@ -56,6 +56,7 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value, Reservation: whole["reservation"].value,
 		Held: whole.has("hold"), Book: whole.has("book"), Array: value(r, whole, "array", parseArray),
 	}
+	spec.Notify, spec.NotifyTo = r.notify(whole)
 	spec.Urgent, spec.Preemptible = whole.has("urgent"), whole.has("preemptible")
 	if whole.has("grace") {
 		spec.Grace = new(value(r, whole, "grace", units.ParseDuration).Seconds())

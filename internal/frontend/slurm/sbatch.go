@@ -48,6 +48,9 @@ func (c *command) sbatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if submitted.Warning != "" {
+		fmt.Fprintf(c.stderr, "sbatch: warning: %s\n", submitted.Warning)
+	}
 	c.announce(job, submitted)
 	if err := c.deliver(note); err != nil || !job.Wait {
 		return err

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // withAttempt returns a history with the events of an attempt that has started, in order among those that were noted as it ran.
@@ -34,3 +35,6 @@ func (c *Child) publishStart(row *rows.ChildJob, run *wire.RunStatus) {
 		c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventStarted, Time: core.Time(run.Started).Seconds()})
 	}
 }
+
+// DeliverWith must be called before Start, if the site has a program for notices.
+func (c *Child) DeliverWith(deliver lobby.Deliverer) { c.lobby.DeliverWith(deliver) }

@@ -89,6 +89,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkNumbers(spec, s.Policy.MaxLimit),
 		checkGrace(spec, s.Policy.MaxGrace),
 		checkRetries(spec),
+		checkNotify(spec),
 		checkDeadline(spec),
 		checkMaxIdle(spec, s.Policy.MaxLimit),
 		checkAfter(spec.After),

@@ -119,6 +119,7 @@ func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 // tidy gives equal jobs one form. With no choice to make, the job's limit is its longest
 // piece's, and only shorter ones keep their own.
 func tidy(s *site.Site, spec *tuttiv1.JobSpec) {
+	spec.FixedStart = spec.FixedStart || slices.Contains(spec.Notify, EventSoon) // A move would take from its notice.
 	for option := range EveryOption(spec.Pieces) {
 		option.Alternative, option.Exclude = 0, onOneLine(option.Exclude)
 		if option.Script != nil {

@@ -170,6 +170,7 @@ type Lobby struct {
 	Scripts *stowage.Stowage
 
 	records Records
+	outbox  outbox
 	expiry  expiry
 	// names has the dependencies of the live jobs.
 	names map[uint64][]*tuttiv1.Dependency
@@ -285,6 +286,7 @@ func (l *Lobby) Start() {
 	l.startFence()
 	l.resumeSetback()
 	l.startInquest()
+	l.startNotices()
 	l.History.Start(l.host.LastID())
 	l.awaitRound()
 }

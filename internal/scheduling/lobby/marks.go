@@ -130,8 +130,10 @@ func (l *Lobby) hearMarks(neighbour int, news *wire.JobNews) {
 	}
 }
 
-// Warnings tells of such a loss.
-func (l *Lobby) Warnings() []string {
+// Warnings tells of such a loss, and of notices that cannot be delivered.
+func (l *Lobby) Warnings() []string { return append(l.lossWarnings(), l.outbox.warnings()...) }
+
+func (l *Lobby) lossWarnings() []string {
 	mark := l.markOf(l.group)
 	switch {
 	case mark.Last == 0 || l.env.Now() > core.Time(mark.Noticed).Add(lossShown):

@@ -35,6 +35,7 @@ func (n *negotiator) stepCommitted(w *workflow) {
 		n.promise(w)
 		n.wakeWaiters(w)
 	}
+	n.remind(w)
 	n.orderEviction(w)
 	n.releaseAfterEpilogs(w)
 	n.showProgress(w)

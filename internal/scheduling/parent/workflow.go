@@ -16,6 +16,9 @@ import (
 
 // A workflow is an unfinished coupled job.
 type workflow struct {
+	// remindedOf is the start that this leader has told the owner is near.
+	remindedOf core.Time
+
 	id uint64
 	// asked is the job as it stands submitted. It is also the spec, unless there is a menu.
 	asked, spec *tuttiv1.JobSpec

@@ -22,6 +22,7 @@ import (
 	"tutti/internal/replication/replica"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/parent"
 	"tutti/internal/server/gateway"
 	"tutti/internal/server/transport"
@@ -120,6 +121,9 @@ func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
 	scheduler := d.ofItsKind(env)
 	if giver, ok := scheduler.(interface{ ShunSlurmsIDs() }); ok && !d.Site.ShortIDs {
 		giver.ShunSlurmsIDs()
+	}
+	if sender, ok := scheduler.(interface{ DeliverWith(lobby.Deliverer) }); ok && d.Site.Notices.Set() {
+		sender.DeliverWith(d.deliverer(env))
 	}
 	return scheduler
 }

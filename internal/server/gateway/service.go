@@ -57,7 +57,13 @@ func (s service) Submit(ctx context.Context, r *tuttiv1.SubmitRequest) (*tuttiv1
 	} else if a.given() {
 		return a.build().(*tuttiv1.SubmitResponse), nil
 	}
-	return one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
+	unsent := len(r.GetSpec().GetNotify()) > 0 && !s.site.Notices.Set()
+	response, err := one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
+	if unsent && response.GetJob() != nil {
+		response = proto.CloneOf(response) // The scheduler may share its summary.
+		response.Job.Warning = jobspec.NoNotices
+	}
+	return response, err
 }
 
 func (s service) Cancel(ctx context.Context, r *tuttiv1.CancelRequest) (*tuttiv1.CancelResponse, error) {
