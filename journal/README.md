@@ -8,14 +8,14 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md), [partner sites](partner-sites.md), [guests](guests.md), [the tunnel](the-tunnel.md), [starts that can still be lost](starts-that-can-still-be-lost.md), [many starts at once](many-starts-at-once.md), [rest after a failed move](rest-after-a-failed-move.md), [the slow agreement](the-slow-agreement.md), [answering a nudge](answering-a-nudge.md) |
 | Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md), [specifying the plan](specifying-the-plan.md), [one order of workflows](one-order-of-workflows.md), [undecided room](undecided-room.md), [rank and usage to come](rank-and-usage-to-come.md), [whole changes](whole-changes.md), [evicting](evicting.md), [reservations](reservations.md), [deadlines](deadlines.md), [caps](caps.md), [excluding nodes](excluding-nodes.md), [slices](slices.md), [order that cannot be kept](order-that-cannot-be-kept.md) |
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md), [surveys that follow change](surveys-that-follow-change.md), [why the plan misses its goals](why-the-plan-misses-its-goals.md) |
-| Replication, network and time | [replicating rows](replicating-rows.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
-| Failures, as designs | [demoting a replica](demoting-a-replica.md), [a copy of the log](a-copy-of-the-log.md) |
+| Replication, network and time | [replicating rows](replicating-rows.md), [demoting a replica](demoting-a-replica.md), [adding and moving replicas](adding-and-moving-replicas.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
+| Failures, as designs | [a copy of the log](a-copy-of-the-log.md) |
 | Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [turnover](turnover.md), [where the time goes](where-the-time-goes.md), [memory](memory.md), [stowing scripts](stowing-scripts.md), [copying all the rows](copying-all-the-rows.md), [command line speed](command-line-speed.md) |
 | Nodes that fail | [silent machines](silent-machines.md), [arbiters](arbiters.md), [failed launches](failed-launches.md), [counting restarts](counting-restarts.md), [two contracts](two-contracts.md), [one way to a loss](one-way-to-a-loss.md), [declaring what exits mean](declaring-what-exits-mean.md), [nodes that cannot launch](nodes-that-cannot-launch.md), [a doubt about a limit](a-doubt-about-a-limit.md), [leaving a job that runs once alone](leaving-a-job-that-runs-once-alone.md), [limits that stay](limits-that-stay.md) |
 | Preparing nodes | [phases](phases.md), [staging files](staging-files.md), [a job and its epilogs take turns](epilogs-wait.md), [closing known rows](closing-known-rows.md), [taking nodes out](taking-nodes-out.md), [switching machines off](switching-machines-off.md) |
 | Coupled applications | [services and needs](services-and-needs.md), [stopping in order](stopping-in-order.md), [outliving a node](outliving-a-node.md), [campaigns](campaigns.md), [mending chains](mending-chains.md), [looking inside](looking-inside.md), [interactive jobs](interactive-jobs.md) |
 | Scripts and steps | [watchdog](watchdog.md), [nothing outlives a job](nothing-outlives-a-job.md), [what a script inherits](what-a-script-inherits.md), [signals](signals.md), [steps](steps.md), [srun on PATH](srun-on-path.md), [nodes of other groups](nodes-of-other-groups.md), [MPI](mpi.md), [what a node keeps of a job](what-a-node-keeps-of-a-job.md), [front ends that lose nothing](front-ends-that-lose-nothing.md) |
-| Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md), [agreeing with real Slurm](agreeing-with-slurm.md), [Slurm in the simulator](slurm-in-the-simulator.md), [coupling on busy Slurm](coupling-on-busy-slurm.md), [testing a hold](testing-a-hold.md), [evidence on Slurm](evidence-on-slurm.md), [fences on Slurm](fences-on-slurm.md), [limits and order on Slurm](limits-and-order-on-slurm.md), [ids apart from Slurm](ids-apart-from-slurm.md), [prologs on Slurm](prologs-on-slurm.md), [accounts on Slurm](accounts-on-slurm.md), [rights on Slurm](rights-on-slurm.md), [urgent jobs and guests on Slurm](urgent-and-guests-on-slurm.md) |
+| Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md), [agreeing with real Slurm](agreeing-with-slurm.md), [Slurm in the simulator](slurm-in-the-simulator.md), [coupling on busy Slurm](coupling-on-busy-slurm.md), [testing a hold](testing-a-hold.md), [evidence on Slurm](evidence-on-slurm.md), [fences on Slurm](fences-on-slurm.md), [limits and order on Slurm](limits-and-order-on-slurm.md), [ids apart from Slurm](ids-apart-from-slurm.md), [prologs on Slurm](prologs-on-slurm.md), [accounts on Slurm](accounts-on-slurm.md), [rights on Slurm](rights-on-slurm.md), [urgent jobs and guests on Slurm](urgent-and-guests-on-slurm.md), [queued pilots](queued-pilots.md), [a cheaper bridge](a-cheaper-bridge.md) |
 | Accounts, keys and history | [who may use an account](who-may-use-an-account.md), [charging](charging.md), [keys](keys.md), [history](history.md), [events](events.md), [the live page](the-live-page.md), [keys in doubt](keys-in-doubt.md), [one key, one job](one-key-one-job.md), [answers that misled](answers-that-misled.md), [a ledger](a-ledger.md), [expiry](expiry.md), [charging for stage-ins](charging-for-stage-ins.md) |
 | Running a site | [ports](ports.md), [finding processes](finding-processes.md), [growing a site](growing-a-site.md), [upgrading](upgrading.md), [restoring](restoring.md), [restoring one scheduler](restoring-one-scheduler.md), [epochs](epochs.md), [retiring a cluster](retiring-a-cluster.md), [revoking](revoking.md), [what an operator hears](what-an-operator-hears.md), [the release build](the-release-build.md), [holding after a restore](holding-after-a-restore.md), [renaming and readdressing](renaming-and-readdressing.md) |
 | Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md), [reading the judges](reading-the-judges.md), [and those of epochs and scripts](reading-the-judges-of-epochs-and-scripts.md), [explorer seeds that ask too much](explorer-seeds-that-ask-too-much.md), [which mistakes the explorer catches](which-mistakes-the-explorer-catches.md), [scripts in the simulator](scripts-in-the-simulator.md) |
