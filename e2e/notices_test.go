@@ -68,7 +68,12 @@ func TestNoticesAreDeliveredThoughALeaderDies(t *testing.T) {
 	t.Cleanup(func() { _ = os.Remove(filepath.Join(dir, "stalled")) })
 	array := s.submit(tasks).Id
 	sent(array, 1)
+	runs := must(filepath.Glob(filepath.Join(string(s.Folder), "processes", "ash-replica-*", "programs", "*")))(t)
 	restart := s.kill(ash, "leader")
+	// The stalled run outlives its leader, and would otherwise write its report while the test's folders are being removed.
+	for _, run := range runs {
+		check(t, os.RemoveAll(run))
+	}
 	notices := sent(array, 2)
 	check(t, os.Remove(filepath.Join(dir, "stalled")))
 	check(t, restart())
