@@ -85,3 +85,5 @@ A model that had not written the code found four more, each on real processes:
 
 Its second round found two with no fault at all. An array whose tasks each updated a file of their inputs lost 23 results of 24, since every task's copy put the old files back. That is refused now. Copying an array's inputs once would be better, but tasks may have dependencies of their own.
 And a copy within one folder rewrote its owner's absolute link as a relative one, because only files were checked for being the very same.
+
+On an idle machine with 32 cores, six later runs on loopback took 1.2 to 1.3 s for 2 GiB, but for the machine's very first, which took 9.4 s. So the miss on loopback was the crowded machine's.

@@ -68,6 +68,9 @@ A piece that may outlive a node has no forwarders, since the tasks behind a lost
 Two small changes came with it. Listeners no longer wake for the survey's silent connections, and a link has no buffer of 64 kB. We did not time those two alone.
 Forwarders alone, on one crowded machine with 128 agents, took `srun`'s CPU from 410 to 220 ms, and the last rank from 2,015 to 1,536 ms.
 
+On an idle machine of 32 cores with 256 agents, the release and 42c7efbe then took turns, three times each. From T to the last rank took 2,030 ms (2,020 to 2,062) and 1,555 ms (1,503 to 1,613).
+A node's CPU went from 268 to 221 ms, and `srun`'s from 752 to 329. The goals of 300 ms and 30 ms are far off.
+
 We had expected the forwarders to halve the start. They halved the script's machine's work, and took only a fifth off the start, because the waits for the slowest node were behind it.
 
 ## What stands in the way
