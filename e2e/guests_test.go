@@ -48,7 +48,7 @@ ready = 'touch probed'
 	}
 	guest := guestAccount(t)
 	home.sh.shows(coast.read("stager"), "^"+guest.HomeDir+"/data "+guest.Username+"$")
-	home.sh.shows(home.run(2, "submit", withInput(strings.Repeat("x", 1<<20+1))), "ocean.nml", "prepare")
+	home.sh.shows(home.run(2, "submit", withInput(strings.Repeat("x", 1<<20+1))), "ocean.nml", "stage_in")
 
 	const script = "#!/bin/sh\n#SBATCH -M %s -t 1 -n 9 -D %s -o %s --export=PRICE,DATA=~/data\necho ${SECRET-unset} $PRICE $DATA $SLURM_SUBMIT_DIR $SLURM_NNODES $SLURM_NTASKS\n"
 	submit(writeFile(t, "batch.sh", fmt.Sprintf(script, "coast/petrel", coast.work, "alone")))
