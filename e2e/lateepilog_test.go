@@ -207,7 +207,7 @@ func TestANodeWhoseSecondPrologFailsLeavesWhatTheOthersHaveStaged(t *testing.T) 
 	}
 	s.touch("sick-ash4")
 	s.restartAgentOf("ash4")
-	s.eventually("its drain", func() bool { return strings.Contains(s.typed("sinfo -R"), "ash4") })
+	s.awaitDrains("ash4: its prolog failed: exit code 1")
 	s.wantTyped("tutti resume ash4", "ash4")
 	s.touch("go")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
