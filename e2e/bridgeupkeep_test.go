@@ -127,7 +127,15 @@ func TestBridgeAnswersForAPilotThatHasGone(t *testing.T) {
 	spec.Limit, spec.Pieces[1].Name = 300, "far"
 	both := &spread{facility: home, id: home.submit(spec).Id, told: [][]string{{"", home.read("address")}}}
 	home.await(both.id, "the guest's end", func(job *tuttiv1.Job) bool { return len(job.Runs) == 2 && job.Runs[1].Ended != 0 })
-	both.isReset(both.dial(0, 1))
+	conn, err := net.Dial("tcp", both.told[0][1])
+	if errors.Is(err, syscall.ECONNRESET) { // The reset can come before connect has returned.
+		return
+	}
+	check(t, err)
+	defer conn.Close()
+	deadline, _ := home.ctx.Deadline()
+	check(t, conn.SetDeadline(deadline))
+	both.isReset(conn)
 }
 
 // processesWith returns those of the site's own program that have some words among their arguments.
