@@ -7,7 +7,7 @@
 // The program must serve all that this tool asks of it, so an older fixture is written
 // again only by the tool as it was in that fixture's commit. A fixture holds no
 // credentials, and no scripts that were running. From format 6 on it also has two sites
-// that are partners, each in a folder of its name.
+// that are partners, each in a folder of its name. From format 8 on it has a fourth, with notices and files to send.
 package main
 
 import (
@@ -58,6 +58,16 @@ type record struct {
 	Expired map[string]uint64
 	// Then has the state in which a job comes to rest after the power cut, if that need not be as its next attempt, or as it was.
 	Then map[uint64]string
+	// Events has all that the site had, unless it lets them expire at once. Formats 1 to 7 lack it, and what follows.
+	Events []event
+	// Retries has the id of each job's retry.
+	Retries map[uint64]uint64
+}
+
+// An event is a tuttiv1.JobEvent, with the cursor that came with it.
+type event struct {
+	Event  json.RawMessage
+	Cursor string
 }
 
 // A stage is a site that the program under test is running.
@@ -96,12 +106,13 @@ func main() {
 	stageAt := func(place string) *stage {
 		return &stage{
 			ctx: ctx, program: os.Args[1], dir: folder.Folder(filepath.Join(temp, "site"+place)), gathered: filepath.Join(gathered, place),
-			said: record{Requests: map[string]json.RawMessage{}, Then: map[uint64]string{}},
+			said: record{Requests: map[string]json.RawMessage{}, Then: map[uint64]string{}, Retries: map[uint64]uint64{}},
 		}
 	}
 	var plays errgroup.Group
 	plays.Go(caught(func() { writeLoneSite(stageAt("")) }))
 	plays.Go(caught(func() { writePartners(stageAt(homeSite), stageAt(hostSite)) }))
+	plays.Go(caught(func() { writeErrands(stageAt(errandSite)) }))
 	check(plays.Wait())
 	file := must(os.Create(os.Args[2]))
 	archive := zip.NewWriter(file)
@@ -183,6 +194,12 @@ func (s *stage) record() {
 	}
 	for _, book := range booksOf(s.ctx, s.client) {
 		said.Books = append(said.Books, must(protojson.Marshal(book)))
+	}
+	if said.Expired == nil {
+		for e, err := range s.client.Events(s.ctx, client.EventQuery{}) {
+			check(err)
+			said.Events = append(said.Events, event{must(protojson.Marshal(e.JobEvent)), e.Cursor})
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func isGuest(job *tuttiv1.Job) bool { return strings.HasPrefix(job.Spec.Comment,
 // eachPair runs a test on each fixture that has partners.
 func eachPair(t *testing.T, test func(t *testing.T, path string)) {
 	t.Parallel()
-	for _, path := range []string{released, newest} {
+	for _, path := range withPartners {
 		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
 	}
 }
