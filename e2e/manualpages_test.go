@@ -101,6 +101,7 @@ var readings = map[string]reading{
 	"docs/architecture.md":    {notRun: map[string]string{"  client": isExcerpt}},
 	"docs/audit.md":           {notRun: map[string]string{"$ tutti audit": isExcerpt}},
 	"docs/checking.md":        {notRun: map[string]string{"go build": takesMinutes, "check site": needsMachines, `{"kind"`: isExcerpt}},
+	"docs/containers.md":      {notRun: map[string]string{"#!/bin/bash\n#SBATCH": "it needs Apptainer", "#!/bin/bash\nfor": "it needs Apptainer"}},
 	"docs/forecasts.md":       {notRun: map[string]string{"tutti gen": takesMinutes}},
 	"docs/formats.md":         {notRun: map[string]string{`{"at"`: isExcerpt}},
 	"docs/mpi.md":             {notRun: map[string]string{"#!/bin/bash": "it needs MPI programs of the reader's"}},
