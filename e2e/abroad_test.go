@@ -205,7 +205,7 @@ func TestEitherSiteCanEndAWorkflowOrThePartnership(t *testing.T) {
 		{func(uint64) { coast.run(0, "partner", "end", "home") }, "by coast"},
 	} {
 		id := home.submit(home.across(coast, sleeper, sleeper)).Id
-		scripts := pids{home.read("pid"), coast.read("pid")}
+		scripts := append(home.pidsIn("pid"), coast.pidsIn("pid")...)
 		home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 		c.end(id)
 		home.sh.shows(home.finish(id, tuttiv1.State_STATE_CANCELLED).Summary.Reason, c.reason)
@@ -318,7 +318,7 @@ func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.
 	home.run(0, "backup", "home.zip")
 	home.run(0, "release", fmt.Sprint(known))
 	unknown := home.submit(remote("echo $$ > second; exec sleep 600")).Id
-	scripts := pids{coast.read("first"), coast.read("second")}
+	scripts := coast.pidsIn("first", "second")
 
 	road.Cut.Store(true)
 	check(t, home.Down())
@@ -345,7 +345,7 @@ func TestARestoredHomeTakesNoOtherAlternativeWhileAnOldPieceRunsAbroad(t *testin
 	id := home.submit(spec).Id
 	home.run(0, "backup", "home.zip")
 	home.run(0, "release", fmt.Sprint(id))
-	old := pids{coast.read("first")}
+	old := coast.pidsIn("first")
 	time.Sleep(8 * time.Second) // Its lease grows meanwhile.
 
 	road.Cut.Store(true)
@@ -394,7 +394,7 @@ func TestGuestsHavePrologsGracesRequeuesArraysAndChoices(t *testing.T) {
 
 	// The guest alone can be cancelled too.
 	id = home.submit(home.across(coast, "until [ -e end ]; do sleep 0.1; done", "echo $$ > pid; exec sleep 600")).Id
-	guest := pids{coast.read("pid")}
+	guest := coast.pidsIn("pid")
 	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	home.run(0, "cancel", fmt.Sprint(id, "+1"))
 	home.eventually("the guest's script to end", func() bool { return !guest.alive() })

@@ -85,7 +85,7 @@ func TestBridgeCarriesAGuestsTunnelsUntilThePartnershipEnds(t *testing.T) {
 func TestBridgeLetsAHomeLookInsideItsGuestAndCancelIt(t *testing.T) {
 	home, coast, s := newBridgedHost(t)
 	id := home.submit(home.across(coast, "sleep 600", "echo far; echo $$ > pid; exec sleep 600")).Id
-	guest, piece := pids{coast.read("pid")}, fmt.Sprint(id, "+1")
+	guest, piece := coast.pidsIn("pid"), fmt.Sprint(id, "+1")
 	home.await(id, "its output", func(job *tuttiv1.Job) bool { return len(job.Runs) == 2 && job.Runs[1].Output != "" })
 	home.sh.shows(home.sh.run(7, "exec", "--dir", string(home.Folder), piece, "--", "sh", "-c", "echo $(id -un) $TUTTI_CLUSTER; exit 7"), "^nobody petrel")
 	home.sh.shows(home.run(0, "output", piece), "^far")

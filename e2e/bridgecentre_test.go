@@ -214,6 +214,6 @@ func TestBridgeStagesInOnEveryNodeBeforeTheStart(t *testing.T) {
 		}
 		s.nothingLeft()
 	}
-	s.deathOf(pids{s.read("other")})
+	s.deathOf(s.pidsIn("other"))
 	s.wantOneRun()
 }

@@ -24,11 +24,8 @@ trap '' TERM; echo $$ > script-$TUTTI_PIECE
 srun sh -c 'trap "" TERM; echo $$ > task-$TUTTI_PIECE-$SLURM_PROCID; exec sleep 600' & exec sleep 600`
 
 // stubbornPids waits for those scripts, and returns all their processes.
-func (s *bridgedSite) stubbornPids() (all pids) {
-	for _, name := range []string{"script-0", "script-1", "task-0-0", "task-0-1", "task-1-0", "task-1-1"} {
-		all = append(all, s.read(name))
-	}
-	return all
+func (s *bridgedSite) stubbornPids() pids {
+	return s.pidsIn("script-0", "script-1", "task-0-0", "task-0-1", "task-1-0", "task-1-1")
 }
 
 func (s *bridgedSite) signal(daemon string, signal syscall.Signal) {

@@ -14,7 +14,7 @@ import (
 )
 
 // stubbornModel is a step that ignores SIGTERM below a shell that does not. A later attempt notes whether any of it is alive.
-const stubbornModel = `[ $TUTTI_ATTEMPT = 1 ] || { ps -o stat= -p $(cat model-* | xargs | tr ' ' ,) | grep -vc Z > alive; exit 0; }
+var stubbornModel = `[ $TUTTI_ATTEMPT = 1 ] || { ` + countLiving("model-*") + ` > alive; exit 0; }
 echo $SLURM_JOB_ID > job
 srun sh -c 'sh -c "trap \"\" TERM; echo \$\$ > model-$SLURMD_NODENAME; exec sleep 600" >/dev/null 2>&1; echo tidy'
 `
@@ -49,7 +49,7 @@ func TestBridgeLeavesNoTaskThoughSlurmKillsTheGuardsFirst(t *testing.T) {
 	spec := s.workflow("trap '' TERM\n"+strings.Replace(stubbornModel, "srun", "env --default-signal srun", 1)+"sleep 600", "sleep 600")
 	spec.Grace = new(100.0)
 	s.submit(spec)
-	models := pids{s.read("model-ash1"), s.read("model-ash2")}
+	models := s.pidsIn("model-ash1", "model-ash2")
 	s.slurm(ash, "scancel", s.read("job"))
 	s.deathOf(models)
 }
@@ -74,7 +74,7 @@ func TestBridgeEndsTheJobThatAnSrunHasAllocatedForItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
 			id := s.submit(s.workflow("trap : TERM\n"+script+" &\nuntil wait; do :; done", "true")).Id
-			task := pids{s.read("task")}
+			task := s.pidsIn("task")
 			must(s.client.Cancel(s.ctx, id))(t)
 			s.deathOf(task)
 			s.eventually("the end of its job", func() bool { return s.slurm(ash, "squeue", "--noheader", "--name=own") == "" })

@@ -128,7 +128,7 @@ func TestBridgeEmptiesANodeThatIsSetDownOnceItsSlurmdHasDied(t *testing.T) {
 		t.Run(node, func(t *testing.T) {
 			s := newBridgedSite(t, true)
 			s.submit(s.workflow(`[ $TUTTI_ATTEMPT != 1 ] || srun sh -c 'echo $$ > task-$SLURMD_NODENAME; exec sleep 600'`, "sleep 600"))
-			tasks := pids{s.read("task-ash1"), s.read("task-ash2")}
+			tasks := s.pidsIn("task-ash1", "task-ash2")
 			time.Sleep(15 * time.Second) // The lease comes to outlast the test.
 			s.signal(node, syscall.SIGKILL)
 			s.slurm(ash, "scontrol", "update", "NodeName="+node, "State=DOWN", "Reason=test")
@@ -142,7 +142,7 @@ func TestBridgeLeavesNoLongGraceOnANodeThatIsSetDown(t *testing.T) {
 	spec := s.workflow(`[ $TUTTI_ATTEMPT != 1 ] || srun sh -c 'trap "" TERM; echo $$ > task-$SLURMD_NODENAME; exec sleep 600'`, "sleep 600")
 	spec.Grace = new(100.0)
 	s.submit(spec)
-	task := pids{s.read("task-ash1")}
+	task := s.pidsIn("task-ash1")
 	time.Sleep(15 * time.Second) // The lease comes to outlast the test.
 	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DOWN", "Reason=test")
 	s.within("the kill", time.Now(), s.deathOf(task), 20*time.Second)

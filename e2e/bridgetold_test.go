@@ -27,7 +27,7 @@ func TestBridgeHoldsAWorkflowWhoseBatchScriptIsKilled(t *testing.T) {
 			id := s.submit(s.workflow(counted+"[ $TUTTI_ATTEMPT = 1 ] || exit 0\necho $$ > script; echo $SLURM_JOB_ID > job\n"+script, counted)).Id
 			job, struck := s.read("job"), time.Now()
 			s.slurm(ash, "scancel", "--batch", job)
-			s.within("the script's end", struck, s.deathOf(pids{s.read("script")}), aloneLimit)
+			s.within("the script's end", struck, s.deathOf(s.pidsIn("script")), aloneLimit)
 			s.wantHeld(id, "died of signal 9")
 		})
 	}

@@ -71,7 +71,7 @@ func TestTheNextAttemptWaitsForTheLastOnesEpilog(t *testing.T) {
 func TestAnEpilogIsToldOfAnExitThatItsAgentMissed(t *testing.T) {
 	s := newSiteWithPrograms(t, loneNodeSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
 	s.submit(s.spec(1, time.Minute, "echo $$ > pid; "+awaitFile("done")+"exit 7"))
-	script := pids{s.read("pid")}
+	script := s.pidsIn("pid")
 	revive := must(s.Kill(s.agentOf("ash1")))(t)
 	s.touch("done")
 	s.deathOf(script)

@@ -78,7 +78,7 @@ func TestAJobRunsAgainOnceItsMachineIsSwitchedOff(t *testing.T) {
 	}
 	s.awaitDrains(lost.node + ": it fell silent, and is being switched off")
 	must(s.Kill(lost.agent))(s)
-	lost.pids.signal(s, syscall.SIGKILL)
+	lost.pids.signal(syscall.SIGKILL)
 	if s.ranAgain() {
 		t.Fatal("it ran again before power_off had ended")
 	}

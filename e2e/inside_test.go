@@ -132,7 +132,7 @@ func TestACommandEndsWithItsVisitorOrItsJob(t *testing.T) {
 	stuck := s.visitor("exec", id, "--", "sh", "-c", "trap '' TERM; echo $$ > second; exec yes")
 	out := must(stuck.StdoutPipe())(t)
 	check(t, stuck.Start())
-	command := pids{s.read("second")}
+	command := s.pidsIn("second")
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.eventually("the command to be killed", func() bool { return !command.alive() })

@@ -363,8 +363,7 @@ func TestAnUpThatFailsStopsOnlyTheScriptsThatItStarted(t *testing.T) {
 		t.Fatal("the site started")
 	}
 	for name, want := range map[string]bool{"earlier": true, "later": false} {
-		state, _ := os.ReadFile("/proc/" + s.read(name) + "/cmdline")
-		if runs := len(state) > 0; runs != want {
+		if runs := s.pidsIn(name).alive(); runs != want {
 			t.Errorf("the %s script runs: %v", name, runs)
 		}
 	}

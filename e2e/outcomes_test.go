@@ -85,10 +85,10 @@ func TestAHetjobThatEndedInTimeCompletesThoughItsWatchdogIsPausedPastTheLimit(t 
 	script := s.machineOf(0)
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	s.read("other")
-	script.pids[1:].signal(s, syscall.SIGSTOP)
+	script.pids[1:].signal(syscall.SIGSTOP)
 	s.touch("end")
 	s.await(id, "the other group's limit", func(job *tuttiv1.Job) bool { return job.Runs[1].Ended != 0 })
-	script.pids[1:].signal(s, syscall.SIGCONT)
+	script.pids[1:].signal(syscall.SIGCONT)
 	s.completesOnce(id)
 }
 
@@ -109,18 +109,17 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 			t.Run(kind+" whose machine "+then, func(t *testing.T) {
 				s := newSiteFrom(t, machines("5s"))
 				id := submit(s)
-				words := strings.Fields(s.read("other"))
-				node, standing := words[0], pids(words[1:])
+				node, standing := strings.Fields(s.read("other"))[0], s.pidsIn("other")
 				s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 				heal := must(s.Isolate(s.agentOf(node)))(t)
-				standing.signal(s, syscall.SIGSTOP)
+				standing.signal(syscall.SIGSTOP)
 				s.touch("end")
 				job := s.await(id, "the attempt's end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || job.Attempt > 1 })
 				if job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 					t.Fatalf("it is not held: %v", job)
 				}
 				if attempts == 1 {
-					standing.signal(s, syscall.SIGCONT)
+					standing.signal(syscall.SIGCONT)
 					check(t, heal())
 				} else {
 					cluster := s.Config.GroupName(s.agentOf(node).Group)

@@ -104,7 +104,7 @@ func TestAnOwnerRestartsOnePiece(t *testing.T) {
 	spec.Pieces[0].Nodes, spec.Pieces[1].Nodes = 1, 2
 	id := s.submit(spec).Id
 	s.nodesNow(id)
-	old, shell := pids{s.read("pids.1")}, s.slurmShell()
+	old, shell := s.pidsIn("pids.1"), s.slurmShell()
 	restart := must(os.Executable())(t) + " restart-piece "
 	if said, code := shell(fmt.Sprint(restart, id, "+2 2>&1")); code == 0 {
 		t.Errorf("for a piece that it lacks, it said %q", said)

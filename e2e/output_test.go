@@ -41,7 +41,7 @@ func TestFollowingRidesOutAnOutageAndARequeue(t *testing.T) {
 	s.read("err")
 	restart := s.kill(ash, trace.AllReplicas)
 	s.touch("more")
-	s.tasks("out", 3)
+	s.words("out", 3)
 	check(t, restart())
 	check(t, must(s.FailNodes("ash4"))(t)())
 	got, out := <-code, string(must(os.ReadFile(filepath.Join(s.work, "out")))(t))

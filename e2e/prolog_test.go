@@ -82,7 +82,7 @@ func TestAFailedPrologOrEpilogTakesOutItsNode(t *testing.T) {
 	}
 	s.awaitDrains("ash1: its prolog failed: no GPU (exit code 2)", "ash2: its prolog failed: mounting (killed at its limit of 2s)",
 		"ash3: its epilog failed: /tmp is stuck (exit code 1)")
-	if (pids{s.read("pid")}).alive() {
+	if s.pidsIn("pid").alive() {
 		t.Error("the hung prolog's child lives")
 	}
 }
@@ -153,9 +153,9 @@ func TestNoPieceStartsUnlessItsPrepareCommandSucceeds(t *testing.T) {
 		}
 		s.wantFrom(s.visitor("output", id), 0, "no such dataset")
 		s.wantFrom(s.apart(s.visitor("output", id)), 0, "no such dataset")
-		s.deathOf(pids{s.read(fmt.Sprint("pid.", id))})
+		s.deathOf(s.pidsIn(fmt.Sprint("pid.", id)))
 	}
-	left := pids{s.read(fmt.Sprint("pid.", cancelled))}
+	left := s.pidsIn(fmt.Sprint("pid.", cancelled))
 	must(s.client.Cancel(s.ctx, cancelled))(t)
 	s.within("the end of a cancelled stage-in", time.Now(), s.deathOf(left), aloneLimit)
 	if _, err := os.Stat(filepath.Join(s.work, "started")); err == nil {

@@ -39,8 +39,9 @@ type spot struct {
 }
 
 func (s *site) machineOf(piece int) spot {
-	words := strings.Fields(s.read(fmt.Sprintf("at.%d.1", piece)))
-	return spot{words[0], s.agentOf(words[0]), words[1:]}
+	file := fmt.Sprintf("at.%d.1", piece)
+	node := strings.Fields(s.read(file))[0]
+	return spot{node, s.agentOf(node), s.pidsIn(file)}
 }
 
 func (s *site) agentOf(node string) core.Addr {
@@ -55,12 +56,6 @@ func (s *site) agentOf(node string) core.Addr {
 	return core.Addr{}
 }
 
-func (list pids) signal(s *site, signal syscall.Signal) {
-	for _, pid := range list {
-		_ = syscall.Kill(must(strconv.Atoi(pid))(s), signal) // It may have died with the one before.
-	}
-}
-
 // ranAgain reports whether the first piece has begun a second attempt.
 func (s *site) ranAgain() bool {
 	_, err := os.Stat(filepath.Join(s.work, "at.0.2"))
@@ -72,7 +67,7 @@ func (s *site) die(m spot) time.Time {
 	must(s.Isolate(m.agent))(s)
 	died := time.Now()
 	must(s.Kill(m.agent))(s)
-	m.pids.signal(s, syscall.SIGKILL)
+	m.pids.signal(syscall.SIGKILL)
 	return died
 }
 
@@ -237,13 +232,13 @@ func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
 			time.Sleep(time.Minute)
 			undo, struck := must(s.Apply(how, 0, m.agent))(t), time.Now()
 			if how == trace.Pause {
-				m.pids.signal(s, syscall.SIGSTOP)
+				m.pids.signal(syscall.SIGSTOP)
 			}
 			second := s.ticksOf(2)[0]
 			s.within("the second attempt", struck, second, 15*time.Minute)
 			waking := time.Now()
 			if how == trace.Pause {
-				m.pids.signal(s, syscall.SIGCONT)
+				m.pids.signal(syscall.SIGCONT)
 			}
 			awake := time.Now()
 			time.Sleep(5 * time.Second)

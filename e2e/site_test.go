@@ -232,7 +232,7 @@ const stubborn = "trap '' TERM; echo $$ > pid; exec sleep 600"
 // deathOfStubborn waits for that script to start and then to die.
 func (s *site) deathOfStubborn() time.Time {
 	s.Helper()
-	script := pids{s.read("pid")}
+	script := s.pidsIn("pid")
 	return s.eventually("the script to be killed", func() bool { return !script.alive() })
 }
 

@@ -114,7 +114,8 @@ func TestADependentWaitsForACancelledStageIn(t *testing.T) {
 		s := newSite(t)
 		const stubborn = "trap '' TERM; echo $$ > pid; while :; do sleep 0.1; done"
 		id := s.submit(withStageIn(s.spec(1, time.Minute, append(others, "true")...), stubborn)).Id
-		next := s.submitAfter(id, tuttiv1.Dependency_KIND_AFTER_ANY, fmt.Sprintf("! kill -0 %s", s.read("pid")))
+		s.read("pid")
+		next := s.submitAfter(id, tuttiv1.Dependency_KIND_AFTER_ANY, noneLeftOf("pid"))
 		must(s.client.Cancel(s.ctx, id))(t)
 		s.finish(next, tuttiv1.State_STATE_COMPLETED)
 	})
@@ -123,7 +124,7 @@ func TestADependentWaitsForACancelledStageIn(t *testing.T) {
 func TestAJobThatIsHeldAndReleasedWaitsForItsLastStageIn(t *testing.T) {
 	forJobAndWorkflow(t, func(t *testing.T, others []string) {
 		s := newSite(t)
-		const stubborn = "if [ -e pid ]; then ! kill -0 $(cat pid); exit; fi; trap '' TERM; echo $$ > pid; while :; do sleep 0.1; done"
+		stubborn := "if [ -e pid ]; then " + noneLeftOf("pid") + "; exit; fi; trap '' TERM; echo $$ > pid; while :; do sleep 0.1; done"
 		id := s.submit(withStageIn(s.spec(1, time.Minute, append(others, "true")...), stubborn)).Id
 		s.read("pid")
 		s.typed(fmt.Sprintf("tutti hold %d && tutti release %[1]d", id))

@@ -22,32 +22,7 @@ import (
 const stubbornTasks = `srun sh -c "trap '' TERM; echo \$\$ >>pids; exec sleep 600"`
 
 // noneLeft is a script that fails if any of those is alive.
-const noneLeft = `for pid in $(cat pids); do ! grep -qs sleep /proc/$pid/cmdline || exit 1; done`
-
-type pids []string
-
-// tasks waits until a file has n process ids.
-func (s *site) tasks(name string, n int) (list pids) {
-	s.Helper()
-	s.eventually("the tasks to start", func() bool {
-		list = strings.Fields(s.read(name))
-		return len(list) >= n
-	})
-	return list
-}
-
-// alive does not go by the command line, which is also empty for a moment during exec.
-func (list pids) alive() bool {
-	return slices.ContainsFunc(list, func(pid string) bool {
-		status, err := os.ReadFile("/proc/" + pid + "/status")
-		return err == nil && !strings.Contains(string(status), "\nState:\tZ")
-	})
-}
-
-func (s *site) deathOf(list pids) time.Time {
-	s.Helper()
-	return s.eventually("the tasks to be killed", func() bool { return !list.alive() })
-}
+var noneLeft = noneLeftOf("pids") + " || exit 1"
 
 // otherAgent is the one of ash that has no script when a job takes the whole cluster.
 func (s *site) otherAgent() core.Addr { return folder.Agents(s.Config, ash)[1] }
@@ -56,7 +31,7 @@ func TestEachTaskRunsOnceWhateverFails(t *testing.T) {
 	s := newSite(t)
 	id := s.submit(s.stepSpec(time.Hour, `i=0; until [ -e end ]; do
 		srun -n8 sh -c 'echo $SLURM_STEP_ID.$SLURM_PROCID | tee -a ran' >>heard || exit; i=$((i + 1)); echo $i >>steps; done`)).Id
-	progress := func() { s.tasks("steps", len(s.tasks("steps", 1))+2) }
+	progress := func() { s.words("steps", len(s.words("steps", 1))+2) }
 	// The first leader dies as the shares start, and before or after it has told the script of them.
 	check(t, s.kill(ash, trace.Leader)())
 	progress()
@@ -72,7 +47,7 @@ func TestEachTaskRunsOnceWhateverFails(t *testing.T) {
 	s.touch("end")
 	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	var want []string
-	for task := range 8 * len(s.tasks("steps", 1)) {
+	for task := range 8 * len(s.words("steps", 1)) {
 		want = append(want, fmt.Sprint(task/8, ".", task%8))
 	}
 	slices.Sort(want)
@@ -121,21 +96,21 @@ func TestTasksDieAtTheLimitWithTheirAgentPaused(t *testing.T) {
 	const limit = 10 * time.Second
 	id := s.submit(s.stepSpec(limit, stubbornTasks+" & echo $! $PPID >above; wait")).Id
 	tasks, began := s.tasks("pids", 4), time.Now()
-	tasks = slices.DeleteFunc(tasks, func(pid string) bool {
+	tasks = slices.DeleteFunc(tasks, func(task process) bool {
 		var env string
 		s.eventually("a task's environment, which is empty during exec", func() bool {
-			env = string(must(os.ReadFile("/proc/" + pid + "/environ"))(t))
+			env = string(must(os.ReadFile(fmt.Sprint("/proc/", task.pid, "/environ")))(t))
 			return strings.Contains(env, "TUTTI_NODE=")
 		})
 		return strings.Contains(env, "TUTTI_NODE=ash1") || strings.Contains(env, "TUTTI_NODE=ash2")
 	})
 	resume := must(s.Pause(s.otherAgent()))(t)
 	above := s.tasks("above", 2)
-	for _, pid := range above {
-		check(t, syscall.Kill(must(strconv.Atoi(pid))(t), syscall.SIGSTOP))
+	for _, p := range above {
+		check(t, syscall.Kill(p.pid, syscall.SIGSTOP))
 	}
 	died := s.deathOf(tasks)
-	check(t, syscall.Kill(must(strconv.Atoi(above[1]))(t), syscall.SIGCONT))
+	check(t, syscall.Kill(above[1].pid, syscall.SIGCONT))
 	s.within("the death of the tasks", began, died, limit+toldLimit)
 	check(t, resume())
 	s.finish(id, tuttiv1.State_STATE_TIMEOUT)
@@ -164,7 +139,7 @@ func TestAJobThatLosesATasksNodeIsRequeued(t *testing.T) {
 			srun -w ash4 sh -c 'trap "exit 0" TERM; echo $$ $(cut -d" " -f6 /proc/$$/stat) >pids; sleep 600 & wait'; touch wrong`)).Id
 		task := s.tasks("pids", 2)
 		resume := must(s.Pause(s.otherAgent()))(t)
-		watchdog := must(strconv.Atoi(task[1]))(t) // It leads the task's session.
+		watchdog := task[1].pid // It leads the task's session.
 		check(t, syscall.Kill(watchdog, sig))
 		s.deathOf(task)
 		time.Sleep(time.Second)

@@ -85,11 +85,11 @@ func TestWorldsStayApartWhateverFails(t *testing.T) {
 	spec := s.stepSpec(time.Hour, script, script)
 	spec.Pieces[0].Script.Hetjob, spec.Pieces[1].Script.Hetjob = true, true
 	id := s.submit(spec).Id
-	progress := func() { s.tasks("steps", len(s.tasks("steps", 1))+8) }
+	progress := func() { s.words("steps", len(s.words("steps", 1))+8) }
 	progress()
 	for _, victims := range [][]core.Addr{folder.Agents(s.Config, ash), folder.Agents(s.Config, birch), must(s.Select(s.ctx, birch, trace.Leader, 0))(t)} {
 		restart := must(s.Kill(victims...))(t)
-		s.tasks("steps", len(s.tasks("steps", 1))+1)
+		s.words("steps", len(s.words("steps", 1))+1)
 		check(t, restart())
 		progress()
 	}

@@ -27,7 +27,7 @@ func TestAWatchdogKeepsItsAddressThroughTheGrace(t *testing.T) {
 	if err == nil {
 		listener.Close()
 	}
-	if alive(r.watchdogPid()) && !errors.Is(err, syscall.EADDRINUSE) {
+	if r.alive(r.watchdogPid()) && !errors.Is(err, syscall.EADDRINUSE) {
 		t.Error("its address could be taken:", err)
 	}
 	if !step.Stopping(r.mark()) {
@@ -90,7 +90,7 @@ func TestClearingUpRemovesOnlyWhatTheOwnerCould(t *testing.T) {
 			}
 			watchdog := r.watchdogPid()
 			r.awaitEnd(outcome)
-			r.eventually("the watchdog is gone", func() bool { return !alive(watchdog) })
+			r.eventually("the watchdog is gone", func() bool { return !r.alive(watchdog) })
 			for _, f := range folders {
 				if _, err := os.Stat(f.path + "/file"); (err == nil) != f.kept {
 					t.Errorf("the file in %s is kept: %v", f.path, err == nil)

@@ -100,7 +100,7 @@ func TestAShutdownNeverTellsAStepsCallerThatItsTasksAreDone(t *testing.T) {
 	pids, watchdog := r.pids(2), r.watchdogPid()
 	r.send(syscall.SIGSTOP, watchdog)
 	r.send(syscall.SIGTERM, append(pids, watchdog)...)
-	r.eventually("the task has exited", func() bool { return !alive(pids[1]) })
+	r.eventually("the task has exited", func() bool { return !r.alive(pids[1]) })
 	time.Sleep(100 * time.Millisecond) // The watchdog is the last to be scheduled.
 	r.send(syscall.SIGCONT, watchdog)
 	for news := (&wire.FromTasks{}); link.Receive(news) == nil; {
@@ -157,7 +157,7 @@ func TestAShutdownIsANodeFailure(t *testing.T) {
 				r.send(syscall.SIGSTOP, pids...)
 				r.send(syscall.SIGTERM, append(pids, watchdog)...)
 				r.send(syscall.SIGCONT, pids...)
-				r.eventually("the script has exited", func() bool { return !alive(pids[1]) })
+				r.eventually("the script has exited", func() bool { return !r.alive(pids[1]) })
 				r.send(syscall.SIGCONT, watchdog)
 				r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
 			}

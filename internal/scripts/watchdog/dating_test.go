@@ -37,7 +37,7 @@ func TestAKilledWatchdogIsNotDatedAfterItsDeath(t *testing.T) {
 	r.eventually("it has shown a sign of life", func() bool { return f.lastHeartbeat() != 0 })
 	r.scripts.Close()
 	r.send(syscall.SIGKILL, watchdog)
-	r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+	r.eventually("the watchdog is dead", func() bool { return !r.alive(watchdog) })
 	dead := int64(Now())
 	r.open()
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); end.Stopped > dead {

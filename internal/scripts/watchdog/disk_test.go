@@ -40,7 +40,7 @@ func TestAFullDiskHoldsUpNoWordBetweenAgentAndWatchdog(t *testing.T) {
 		t.Errorf("a new agent first hears %v", news)
 	}
 	r.scripts.Forget(r.order.Share)
-	r.eventually("the watchdog is gone", func() bool { return !alive(watchdog) })
+	r.eventually("the watchdog is gone", func() bool { return !r.alive(watchdog) })
 	r.eventually("the record is gone for good", func() bool {
 		records, _ := filepath.Glob(filepath.Join(r.dir, "*", specFile))
 		return len(records) == 0

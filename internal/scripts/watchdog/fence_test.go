@@ -129,7 +129,7 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 			if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
 				t.Fatal(err)
 			}
-			r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+			r.eventually("the watchdog is dead", func() bool { return !r.alive(watchdog) })
 			lived := Now().Sub(started)
 			if spec, err := f.spec(); rebooted && err == nil {
 				spec.Boot = "another"

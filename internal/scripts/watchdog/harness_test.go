@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ type rig struct {
 	order     *wire.StartShare
 	state     *wire.ShareState
 	woken     chan func()
+	// starts has when each process that it has met began.
+	starts sync.Map
 }
 
 func newRig(t *testing.T, text string) *rig {
@@ -145,24 +148,24 @@ func (r *rig) pids(n int) (pids []int) {
 	r.eventually("the script has started its processes", func() bool { return strings.Count(r.file("pids"), "\n") == n })
 	for word := range strings.FieldsSeq(r.file("pids")) {
 		pid, _ := strconv.Atoi(word)
+		r.alive(pid)
 		pids = append(pids, pid)
 	}
 	return pids
 }
 
-func alive(pid int) bool {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return false
-	}
+// alive means the process that had the id when the rig first met it, since a busy machine soon gives that to another.
+func (r *rig) alive(pid int) bool {
+	p, _ := procfs.NewProc(pid) // Stat fails too.
 	stat, err := p.Stat()
-	return err == nil && stat.State != "Z"
+	first, _ := r.starts.LoadOrStore(pid, stat.Starttime)
+	return err == nil && stat.State != "Z" && first == stat.Starttime
 }
 
 func (r *rig) wantGone(pids []int) {
 	r.Helper()
 	for _, pid := range pids {
-		if alive(pid) {
+		if r.alive(pid) {
 			r.Errorf("process %d outlived its script", pid)
 		}
 	}

@@ -33,7 +33,7 @@ func TestKnownWhatAScriptStartsThroughAServerOutlivesIt(t *testing.T) {
 	t.Cleanup(func() { _ = login.Wait() })
 	r.write("end", "")
 	var wrong error
-	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); alive(login.Process.Pid) && end.Unfit == "" {
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); r.alive(login.Process.Pid) && end.Unfit == "" {
 		wrong = errors.New("its node is free, and the command runs on")
 	}
 	knownbug.Expect(t, "E5: what a script starts by ssh", wrong)

@@ -25,8 +25,8 @@ func TestWhatAJobHasStartedBySSHEndsWithIt(t *testing.T) {
 		return cmd.Process.Pid
 	}
 	own, other := login(jobenv.LoginMark(r.order)), login(jobenv.LoginMark(r.order)+"0")
-	if r.shutDown(); alive(own) || !alive(other) {
-		t.Errorf("the job's own is alive: %v, and another's: %v", alive(own), alive(other))
+	if r.shutDown(); r.alive(own) || !r.alive(other) {
+		t.Errorf("the job's own is alive: %v, and another's: %v", r.alive(own), r.alive(other))
 	}
 }
 

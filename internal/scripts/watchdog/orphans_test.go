@@ -103,13 +103,13 @@ func TestNothingOutlivesTheLossOfBothItsRecordAndItsWatchdog(t *testing.T) {
 			}
 			children, watchdog := r.pids(2), r.watchdogPid()
 			r.send(syscall.SIGKILL, watchdog)
-			r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+			r.eventually("the watchdog is dead", func() bool { return !r.alive(watchdog) })
 			if err := os.RemoveAll(r.dir); err != nil {
 				t.Fatal(err)
 			}
 			r.open()
 			r.scripts.takeCgroup(above)
-			if r.wantGone(children[:1]); !alive(children[1]) {
+			if r.wantGone(children[:1]); !r.alive(children[1]) {
 				t.Error("another agent's script was killed")
 			}
 		})
@@ -127,7 +127,7 @@ func TestAProcessOfTheOwnersThatTheScriptDidNotMakeIsSpared(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = login.Wait() })
 	r.send(syscall.SIGKILL, r.watchdogPid())
-	if r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); !alive(login.Process.Pid) {
+	if r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); !r.alive(login.Process.Pid) {
 		t.Error("it was killed")
 	}
 }
@@ -148,12 +148,12 @@ func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing
 	named := func() bool { return strings.Contains(fmt.Sprint(r.scripts.checkEmpty()), "may be left") }
 	r.scripts.Close()
 	r.open()
-	if !alive(daemon) || !strings.Contains(end.Unfit, "may be left") || !named() {
+	if !r.alive(daemon) || !strings.Contains(end.Unfit, "may be left") || !named() {
 		t.Errorf("the end is %v, and the next agent finds %v", end, r.scripts.checkEmpty())
 	}
 	t.Run("it is stopped", func(t *testing.T) {
 		var wrong error
-		if alive(daemon) {
+		if r.alive(daemon) {
 			wrong = errors.New("its job may run again, and it is still there")
 		}
 		knownbug.Expect(t, "E6: a daemon that sheds every mark", wrong)

@@ -33,14 +33,14 @@ func TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited(t *testing.T) {
 				state := r.await(func(s *wire.ShareState) bool { return s.Ran || s.Phase == wire.ShareState_PHASE_ENDED })
 				watchdog := r.watchdogPid()
 				r.send(syscall.SIGSTOP, watchdog)
-				r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" || !alive(watchdog) })
+				r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" || !r.alive(watchdog) })
 				if due != "kill" && Now() >= overdue.Add(term) {
 					r.send(syscall.SIGCONT, watchdog) // The machine was too busy to pause it in time.
 					continue
 				}
 				script := r.pids(1)[0]
 				r.write("end", "")
-				r.eventually("the script has exited", func() bool { return !alive(script) })
+				r.eventually("the script has exited", func() bool { return !r.alive(script) })
 				if due == "kill" {
 					r.kill()
 					overdue = Now().Add(longestNap)

@@ -55,7 +55,7 @@ func (r *rig) endAlone() {
 	if err := os.WriteFile(filepath.Join(r.work, "end"), nil, 0o600); err != nil {
 		r.Fatal(err)
 	}
-	r.eventually("the watchdog has gone", func() bool { return !alive(pid) })
+	r.eventually("the watchdog has gone", func() bool { return !r.alive(pid) })
 }
 
 func TestAWatchdogAloneFindsWhetherItsScriptsOtherNodeLasted(t *testing.T) {
@@ -131,7 +131,7 @@ func TestAnAgentWaitsOutAScriptOfAFormatThatIsTooOld(t *testing.T) {
 		t.Errorf("a new agent says %v", err)
 	}
 	r.write("end", "")
-	r.eventually("its watchdog has gone", func() bool { return !alive(int(report.Pid)) })
+	r.eventually("its watchdog has gone", func() bool { return !r.alive(int(report.Pid)) })
 	r.open()
 	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
 }

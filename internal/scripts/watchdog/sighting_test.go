@@ -88,7 +88,7 @@ func (r *rig) exitUnseen(runs time.Duration) {
 	r.send(syscall.SIGSTOP, watchdog)
 	time.Sleep(started.Add(runs).Sub(Now()))
 	r.write("end", "")
-	r.eventually("the script has exited", func() bool { return !alive(script) })
+	r.eventually("the script has exited", func() bool { return !r.alive(script) })
 	time.Sleep(started.Add(unseenLimit + time.Second).Sub(Now()))
 	r.send(syscall.SIGCONT, watchdog)
 	r.open()

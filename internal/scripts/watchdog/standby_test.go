@@ -122,7 +122,7 @@ func TestATaskHasItsJobsGraceThoughItsCallerTellsOfNone(t *testing.T) {
 	}}})
 	pid := r.pids(1)[0]
 	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
-	r.eventually("the task has ended", func() bool { return !alive(pid) })
+	r.eventually("the task has ended", func() bool { return !r.alive(pid) })
 	if r.file("saved") == "" {
 		t.Error("it was killed before it had saved")
 	}

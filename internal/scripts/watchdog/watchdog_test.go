@@ -75,7 +75,7 @@ func TestLeaseIsExtendedAndEnforcedWithoutAnAgent(t *testing.T) {
 	r.await(func(s *wire.ShareState) bool { return s.Lease == longer })
 	pids := r.pids(4)
 	r.scripts.Close()
-	r.eventually("the lease ends the script", func() bool { return !alive(pids[3]) })
+	r.eventually("the lease ends the script", func() bool { return !r.alive(pids[3]) })
 
 	r.open()
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_KILLED_ALONE); end.Ended < r.order.Window.Opens+longer {
@@ -152,7 +152,7 @@ func TestKilledWatchdogLeavesNothing(t *testing.T) {
 				t.Fatal(err)
 			}
 			if !agentUp {
-				r.eventually("the script dies with its watchdog", func() bool { return !alive(pids[3]) })
+				r.eventually("the script dies with its watchdog", func() bool { return !r.alive(pids[3]) })
 				r.open()
 			}
 			r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
