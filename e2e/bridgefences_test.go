@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/lab/slurmlocal"
 )
 
 // stubbornModel is a step that ignores SIGTERM below a shell that does not. A later attempt notes whether any of it is alive.
@@ -65,6 +68,44 @@ func TestBridgeRunsAgainAPieceThatFailsForADeadSlurmd(t *testing.T) {
 	}
 	check(t, s.slurms[ash].Revive("ash2"))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeHoldsAPieceThatFailsForADeadSlurmdWhichIsBack(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow(counted+`echo > up; until [ -e enough ]; do sleep 0.1; done
+srun true; echo $? > code; until [ -e back ]; do sleep 0.1; done; exit $(cat code)`, counted)).Id
+	s.read("up")
+	s.signal("ash2", syscall.SIGKILL)
+	s.touch("enough")
+	s.read("code")
+	check(t, s.slurms[ash].Revive("ash2"))
+	s.eventually("its return", func() bool { return s.slurmdsBoot("ash2") != "" })
+	s.touch("back")
+	s.wantHeld(id, "the slurmd of its node ash2 had been away")
+}
+
+// slurmdsBoot returns "" if that does not answer.
+func (s *bridgedSite) slurmdsBoot(node string) string {
+	show := exec.Command(slurmlocal.Commands+"/scontrol", "show", "slurmd")
+	show.Env = []string{"SLURM_CONF=" + s.slurms[ash].Conf, "SLURMD_NODENAME=" + node}
+	said, _ := show.Output() // It then prints no such line.
+	return regexp.MustCompile(`Boot time .*`).FindString(string(said))
+}
+
+func TestBridgeLetsAPieceFailAfterAReconfigure(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow("echo > up; until [ -e enough ]; do sleep 0.1; done; exit 3", "true")).Id
+	s.read("up")
+	before := s.slurmdsBoot("ash2")
+	s.slurm(ash, "scontrol", "reconfigure")
+	s.eventually("a later version's slurmd to start afresh", func() bool {
+		now := s.slurmdsBoot("ash2")
+		return slurmlocal.Version() < "23.11" || now != "" && now != before
+	})
+	s.touch("enough")
+	if job, _ := s.awaitFate(id); job.Summary.State != tuttiv1.State_STATE_FAILED {
+		t.Errorf("it is %v", job)
+	}
 }
 
 func TestBridgeEndsTheJobThatAnSrunHasAllocatedForItself(t *testing.T) {

@@ -27,8 +27,8 @@ type guard struct {
 	late   lateSteps
 	voice  *voice
 	bridge *bridgeCalls
-	// slurmdHasDied may take long.
-	slurmdHasDied func() bool
+	// slurmdsFate may take long.
+	slurmdsFate func() int64
 	// ending has Slurm's SIGTERM, or a shutdown's.
 	ending chan os.Signal
 	// Deadline is the end of the lease, which counts from mark.
@@ -46,7 +46,7 @@ func runGuard(dir string) error {
 	node, daemon := ownNode(), os.Getppid()
 	g := &guard{
 		vigil: newVigil(), dir: dir, tasks: &tasks{node: node}, late: lateSteps{}, bridge: newBridgeCalls(node), ending: make(chan os.Signal, 1),
-		deadline: core.Never, grace: core.KillGrace, graceEnds: core.Never, overBy: core.Never, slurmdHasDied: watchSlurmd(),
+		deadline: core.Never, grace: core.KillGrace, graceEnds: core.Never, overBy: core.Never,
 	}
 	signal.Notify(g.ending, syscall.SIGTERM)
 	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
@@ -56,6 +56,7 @@ func runGuard(dir string) error {
 	}
 	g.voice = newVoice(node)
 	defer g.voice.close()
+	g.slurmdsFate = watchSlurmd()
 	g.voice.say(hereWord, 0)
 	g.watch()
 	if err := g.tasks.killAll(); err != nil {
@@ -132,7 +133,7 @@ func (g *guard) obey(word string, number int64) {
 	case word == stayWord:
 		g.graceEnds, g.warned = core.Never, 0
 	case word == slurmdWord:
-		go func() { g.voice.say(word, map[bool]int64{true: 1}[g.slurmdHasDied()]) }()
+		go func() { g.voice.say(word, g.slurmdsFate()) }()
 	case word == markWord:
 		g.mark = watchdog.Now()
 		g.voice.say(word, number)

@@ -50,7 +50,7 @@ const (
 	stayWord = "stay"
 	// graceWord gives that grace, if it is longer than the usual one. It has no answer.
 	graceWord = "grace"
-	// slurmdWord asks whether the node's slurmd has died, to which 1 says yes.
+	// slurmdWord asks what has become of the node's slurmd.
 	slurmdWord = "slurmd"
 )
 

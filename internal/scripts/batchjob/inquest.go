@@ -95,20 +95,24 @@ func (s *guardedScripts) completedUnderNotice() bool {
 	return (s.explained || s.unanswered && !s.asking) && s.loss == "" && s.state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
 }
 
-// failedAfterCut returns the node that was cut off from the first before the script failed, perhaps only for that, or "".
-func (s *guardedScripts) failedAfterCut() string {
-	cut := s.roll.lastCut()
-	if s.loss != "" || s.state.GetOutcome() != wire.Outcome_OUTCOME_FAILED || s.state.Killed || !step.MayBeFelt(cut.until) ||
-		cut.from >= s.stopped || cut.until < core.Time(s.state.Started) {
+// failedAfter returns what befell a node before the script failed, perhaps only for that, or "".
+func (s *guardedScripts) failedAfter() string {
+	if s.loss != "" || s.state.GetOutcome() != wire.Outcome_OUTCOME_FAILED || s.state.Killed {
 		return ""
 	}
-	return cut.node
+	if cut := s.roll.lastCut(); step.MayBeFelt(cut.until) && cut.from < s.stopped && cut.until >= core.Time(s.state.Started) {
+		return fmt.Sprintf("its node %s had been cut off from the first", cut.node)
+	}
+	if node := s.guards.nodeWhoseSlurmd(slurmdBack); node != "" {
+		return fmt.Sprintf("the slurmd of its node %s had been away", node)
+	}
+	return ""
 }
 
 // findings returns what the inquest has found, once the end has been told.
 func (s *guardedScripts) findings() *wire.Findings {
 	found := &wire.Findings{Explained: s.explained}
-	if s.completedUnderNotice() || s.lostItsRecord() || s.failedAfterCut() != "" {
+	if s.completedUnderNotice() || s.lostItsRecord() || s.failedAfter() != "" {
 		found.Basis = wire.Basis_BASIS_TWO_READINGS
 	}
 	if s.told == nil {
@@ -191,8 +195,8 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		}
 	case silent != "" && (silent == g.deserter || now >= max(lastWord.Add(time.Duration(s.ticket.NodeTimeout)), s.awake.Add(quietTime))):
 		s.loss = fmt.Sprintf("its node %s fell silent", silent)
-	case g.deadSlurmd() != "" && !s.asking:
-		s.loss = fmt.Sprintf("the slurmd of its node %s had died", g.deadSlurmd())
+	case g.nodeWhoseSlurmd(slurmdDead) != "" && !s.asking:
+		s.loss = fmt.Sprintf("the slurmd of its node %s had died", g.nodeWhoseSlurmd(slurmdDead))
 	default:
 		return false
 	}
@@ -213,9 +217,9 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 		state.Detail = "it exited with 0 after its Slurm job had SIGTERM, and Slurm did not say why"
 	case s.completedUnderNotice():
 		state.Detail = "it exited with 0 after Slurm's notice of a preemption, which may have killed its tasks"
-	case s.failedAfterCut() != "":
+	case s.failedAfter() != "":
 		state.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
-		state.Detail = fmt.Sprintf("it exited with %d after its node %s had been cut off from the first", state.ExitCode, s.failedAfterCut())
+		state.Detail = fmt.Sprintf("it exited with %d after %s", state.ExitCode, s.failedAfter())
 	case s.lostItsRecord():
 		state.Detail = "something removed its record in " + s.dir
 	}
@@ -224,7 +228,7 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 // inDoubt reports whether the inquest may yet turn an end into a loss. For a silent node, that
 // lasts until it is heard from or given up on.
 func (s *guardedScripts) inDoubt(state *wire.ShareState) bool {
-	if jobspec.Lost(state.Outcome) && s.failedAfterCut() == "" || state.Outcome == wire.Outcome_OUTCOME_CANCELLED {
+	if jobspec.Lost(state.Outcome) && s.failedAfter() == "" || state.Outcome == wire.Outcome_OUTCOME_CANCELLED {
 		return false
 	}
 	silent, _ := s.silentNode()

@@ -1,32 +1,13 @@
 package batchjob
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/scripts/watchdog"
 )
-
-func TestKnownASlurmdThatHasDiedAndIsBackLooksSound(t *testing.T) {
-	booted := filepath.Join(t.TempDir(), "booted")
-	t.Setenv(commandsName, fakeCommand(t, "scontrol", "cat "+booted))
-	must(t, os.WriteFile(booted, []byte("Boot time = 2027-01-01T08:00:00\n"), 0o600))
-	hasDied := watchSlurmd()
-	if hasDied() {
-		t.Fatal("it has not died yet")
-	}
-	must(t, os.WriteFile(booted, []byte("Boot time = 2027-01-01T09:00:00\n"), 0o600))
-	var wrong error
-	if !hasDied() {
-		wrong = errors.New("nothing tells the pilot that steps could not be launched for a while")
-	}
-	knownbug.Expect(t, "T51-7", wrong)
-}
 
 // The pilot's order crosses the guard's word that Slurm has signalled its node.
 func TestKnownAGuardSignalsTasksThatSlurmHasSignalled(t *testing.T) {

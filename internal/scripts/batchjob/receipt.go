@@ -30,10 +30,14 @@ func command(ctx context.Context, commands, name string, args ...string) *exec.C
 }
 
 // query runs a command that changes nothing. A signal for the job's processes reaches it too, and it is then run again.
-func query(ctx context.Context, commands, name string, args ...string) (output []byte, err error) {
+func query(ctx context.Context, commands, name string, args ...string) ([]byte, error) {
+	return outlastSignals(func() *exec.Cmd { return command(ctx, commands, name, args...) })
+}
+
+func outlastSignals(next func() *exec.Cmd) (output []byte, err error) {
 	const tries = 10
 	for range tries {
-		if output, err = command(ctx, commands, name, args...).Output(); !diedOfSignal(err) {
+		if output, err = next().Output(); !diedOfSignal(err) {
 			break
 		}
 	}
