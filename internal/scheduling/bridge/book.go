@@ -182,7 +182,7 @@ func (b *book) step(h *hold) {
 		if p.row.Status.Unheard != "" {
 			b.awaitWord(p)
 		}
-		p.passOrders()
+		b.passOrders(p)
 	}
 	if !h.owesHeld {
 		b.report(h)

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/pilot"
 )
 
 // servePilot takes a pilot's call. Its token is its only credential, and all that it says is
@@ -135,7 +136,7 @@ func (p *piece) answer(orders *wire.PilotOrders) {
 }
 
 // passOrders answers the pilot's call, if there is anything that it lacks.
-func (p *piece) passOrders() {
+func (b *book) passOrders(p *piece) {
 	if p.waiting == nil {
 		return
 	}
@@ -151,6 +152,9 @@ func (p *piece) passOrders() {
 			p.answer(&wire.PilotOrders{Dismissed: true, Receipt: row.Phase == going && !p.settled() && j != nil && j.State == Completing})
 		}
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
+		if b.awaitsSlurmsSignal(p) {
+			return
+		}
 		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED || p.task().StopOrder > 0 && !p.latest.Terminated && !p.defersSigterm() {
 			p.answer(&wire.PilotOrders{Kill: kill, Deferred: p.defersSigterm()})
 		} else if p.latest.Share.GetRan() && p.newSignals() != nil {
@@ -182,6 +186,16 @@ func (p *piece) passOrders() {
 	case len(p.visits) > 0:
 		p.answer(&wire.PilotOrders{})
 	}
+}
+
+// awaitsSlurmsSignal reports whether a stop is left to Slurm for a moment. It signals a job that it ends, but may call that over
+// first, as when all its nodes are set down. The pilot's SIGTERM would then be a second.
+func (b *book) awaitsSlurmsSignal(p *piece) bool {
+	if j := p.job(); j == nil || j.State < Completing || p.latest.Kill != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return false
+	}
+	p.endSeen = cmp.Or(p.endSeen, b.env.Now())
+	return !b.reached(p.hold, p.endSeen.Add(pilot.SlurmsTurn))
 }
 
 // newSignals returns the piece's signals if its pilot lacks some, and otherwise nil.

@@ -35,6 +35,8 @@ type piece struct {
 	// had begun by then, or when it gave the pilot up.
 	told        core.Time
 	scansBefore uint64
+	// endSeen is when this leader first saw that Slurm had ended its job, or zero.
+	endSeen core.Time
 	// waiting is that call, until it is answered.
 	waiting *core.Call
 	// unneeded is set once the parent has had it stopped by itself, or in its turn. Each session repeats that.

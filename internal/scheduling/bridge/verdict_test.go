@@ -316,3 +316,18 @@ func TestAScancelInTheGraceOfARequeueStands(t *testing.T) {
 	f.pass(2)
 	f.wantEnd(wire.Outcome_OUTCOME_CANCELLED, "scancel")
 }
+
+func TestAJobThatSlurmCallsOverAtOnceIsLeftToItsSignalForAMoment(t *testing.T) {
+	f := started(t)
+	j := f.slurm.job(f.pilot)
+	j.State, j.Verdict = Over, wire.Outcome_OUTCOME_NODE_FAILURE
+	for f.piece().Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+		f.pass(1)
+	}
+	if orders := f.lastOrders(); orders.GetKill() != wire.Outcome_OUTCOME_UNSPECIFIED {
+		t.Errorf("its pilot is told at once: %v", orders)
+	}
+	if f.pass(3); f.lastOrders().GetKill() != wire.Outcome_OUTCOME_NODE_FAILURE {
+		t.Errorf("a pilot that Slurm has not signalled is told %v", f.lastOrders())
+	}
+}

@@ -20,6 +20,9 @@ const (
 // timeout. Slurm takes 20 s to free the other nodes of a job that has a dead one, and they must be free within 30 s.
 const FirstVigil = 6 * time.Second
 
+// SlurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
+const SlurmsTurn = 2 * time.Second
+
 // LostMark is the comment with which a guard cancels a job whose pilot has fallen silent.
 const LostMark = "tutti: the job has lost its first node"
 

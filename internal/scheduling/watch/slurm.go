@@ -1,21 +1,17 @@
 package watch
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/pilot"
 )
 
 // EndedBySlurm is the outcome of a script that was stopped because Slurm may be ending its job. It has its whole grace, which Slurm
 // bounds. Its pilot cuts that short if it learns that a node has failed, and tells the bridge of a loss that Slurm has yet to explain.
 const EndedBySlurm = wire.Outcome_OUTCOME_PREEMPTED
-
-// SlurmsTurn is how long Slurm may take to signal a job's processes, which it does one by one.
-const SlurmsTurn = 2 * time.Second
 
 // shutDown is the detail of a script whose watchdog was signalled.
 const shutDown = "its node was shut down, or its watchdog was told to stop"
@@ -39,7 +35,7 @@ func (w *Watchdog) regainGrace() {
 	if w.completedByItself() && w.now() < w.killAt {
 		ended := proto.CloneOf(w.state)
 		ended.Outcome = EndedBySlurm
-		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(w.now(), core.Time(w.state.Stopped).Add(SlurmsTurn))))
+		w.killAt = max(w.killAt, agent.KillTime(w.order, ended, w.fence.Fence, min(w.now(), core.Time(w.state.Stopped).Add(pilot.SlurmsTurn))))
 	}
 }
 
@@ -49,7 +45,7 @@ func (w *Watchdog) completedByItself() bool {
 
 func (w *Watchdog) endOfSlurmsTurn() core.Time {
 	cutoff, _ := w.cutoff()
-	return min(w.now().Add(SlurmsTurn), w.fence.due(), cutoff)
+	return min(w.now().Add(pilot.SlurmsTurn), w.fence.due(), cutoff)
 }
 
 // blameAfterSlurmsTurn is for a script that has failed.
@@ -64,7 +60,7 @@ func (w *Watchdog) blameAfterSlurmsTurn() {
 func (w *Watchdog) terminate() {
 	how := Termination{Launcher: w.spawned && (w.standsBy() || !w.state.Ran), Stopped: core.Time(max(w.state.Stopped, w.state.TerminatedAt))}
 	if InSlurmJob(w.order) && w.completedByItself() {
-		how.After, how.Stopped = w.endOfSlurmsTurn(), how.Stopped.Add(SlurmsTurn)
+		how.After, how.Stopped = w.endOfSlurmsTurn(), how.Stopped.Add(pilot.SlurmsTurn)
 		w.killAt = max(w.killAt, agent.KillTime(w.order, w.state, w.fence.Fence, how.After))
 	}
 	w.kernel.Terminate(how)

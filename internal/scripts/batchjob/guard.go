@@ -123,6 +123,7 @@ func (g *guard) obey(word string, number int64) {
 	switch at := g.mark + core.Time(number); {
 	case word == signalWord:
 		g.signal(syscall.Signal(number), core.Never)
+	case (word == stopWord || word == earlierWord) && g.wasTold():
 	case word == stopWord, word == overdueWord && g.toldUntil < at && len(g.ending) == 0:
 		g.signal(syscall.SIGTERM, at)
 		g.warn()
@@ -150,8 +151,12 @@ func (g *guard) heed() {
 	g.toldUntil, g.answer = watchdog.Now().Add(g.grace), nil
 	g.graceEnds = min(g.graceEnds, g.toldUntil)
 	g.warn()
+	clear(g.late)
 	g.voice.say(toldWord, 0)
 }
+
+// wasTold reports whether it has had one, which the pilot has not had it pass over.
+func (g *guard) wasTold() bool { return g.graceEnds != core.Never || len(g.ending) > 0 }
 
 func (g *guard) warn() {
 	if g.warned == 0 {

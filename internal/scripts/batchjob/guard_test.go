@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scripts/watchdog"
 )
 
 // startTask runs a script, and returns once that has printed the id of a process.
@@ -69,5 +70,25 @@ func TestAGuardSignalsAShellBeforeItsCommand(t *testing.T) {
 	ended := shell.Wait()
 	if _, err := os.Stat(filepath.Join(shell.Dir, "next")); err == nil {
 		t.Errorf("the shell ran its next command, and ended with %v", ended)
+	}
+}
+
+// The pilot's orders cross the guard's word that Slurm has signalled its node.
+func TestAGuardSignalsNoTaskThatSlurmHasSignalled(t *testing.T) {
+	joinJob(t)
+	for stays, want := range map[bool]syscall.Signal{false: syscall.SIGKILL, true: syscall.SIGTERM} {
+		task, pid := startTask(t, "echo $$; exec sleep 600")
+		listAsStep(t, pid)
+		g := &guard{vigil: &vigil{}, tasks: &tasks{node: "ash1"}, late: lateSteps{}, voice: &voice{}, graceEnds: core.Never}
+		if g.heed(); stays {
+			g.obey(stayWord, 0) // That signal was the owner's.
+		}
+		g.obey(stopWord, 2*int64(watchdog.Now()))
+		g.obey(earlierWord, 1)
+		g.late.catchUp(g.tasks)
+		_ = task.Process.Kill() // It dies of the first signal.
+		if err := task.Wait(); task.ProcessState.Sys().(syscall.WaitStatus).Signal() != want {
+			t.Errorf("where the guard stays is %t, the task ended with %v, want %v", stays, err, want)
+		}
 	}
 }

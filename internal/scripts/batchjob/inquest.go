@@ -9,7 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/scheduling/watch"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/step"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/hostlist"
@@ -183,7 +183,7 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		return false
 	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
 		return false
-	case s.bySlurm && s.signalled && s.stopped == 0 && g.shutDown() != "" && now < g.toldAt.Add(toldTime+watch.SlurmsTurn):
+	case s.signalled && s.stopped == 0 && g.shutDown() != "" && now < g.toldAt.Add(toldTime+pilot.SlurmsTurn):
 		return false // Slurm's signal is on its way here, and ours would be a second.
 	case told && g.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s was shut down", g.shutDown())

@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/watchdog"
 )
@@ -75,7 +76,7 @@ func (s *guardedScripts) stopTasks() {
 		case s.signalled || s.guards.toldHere():
 			s.awaitSlurmsSignal()
 		case s.exitedByItself():
-			s.terminateStepsBefore(s.stopped.Add(watch.SlurmsTurn)) // What it has left goes on unwarned until then.
+			s.terminateStepsBefore(s.stopped.Add(pilot.SlurmsTurn)) // What it has left goes on unwarned until then.
 		default:
 			s.terminateStepsBefore(max(s.stopped, core.Time(s.state.TerminatedAt)))
 		}
@@ -85,7 +86,7 @@ func (s *guardedScripts) stopTasks() {
 		time.AfterFunc(toldTime, func() {
 			askSlurm(s.ticket, s.post, func(job standing) { s.signalled = s.signalled || job.ended })
 		})
-		time.AfterFunc(watch.SlurmsTurn, func() { s.post(terminate) })
+		time.AfterFunc(pilot.SlurmsTurn, func() { s.post(terminate) })
 		return
 	}
 	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {
