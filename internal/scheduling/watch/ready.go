@@ -73,6 +73,11 @@ func (w *Watchdog) failUnready(detail string) {
 	}
 }
 
+// ProberKilled comes before Probed, if the process that made the tries was killed. That is no fault of the script's or the command's.
+func (w *Watchdog) ProberKilled() {
+	w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, "the process that ran its ready command was killed")
+}
+
 // Probed says that the tries of the ready command are over, and whether one has passed.
 func (w *Watchdog) Probed(passed bool) {
 	r := &w.readiness

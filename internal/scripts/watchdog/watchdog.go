@@ -232,7 +232,12 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 			}
 		case pid == prober:
 			prober = 0
-			w.events <- func() { w.rules.Probed(exitCode(status) == 0) }
+			w.events <- func() {
+				if status.Signaled() && !w.outOfMemory() {
+					w.rules.ProberKilled()
+				}
+				w.rules.Probed(exitCode(status) == 0)
+			}
 		case errors.Is(err, syscall.ECHILD):
 			w.events <- func() {} // The exit has then been judged, for which the group's counters are read.
 			w.tree.cgroup.remove()
