@@ -31,18 +31,25 @@ while kill -0 $late; do wait $late; done`, "true")
 }
 
 // Slurm signals a job's processes one by one. This script's turn comes a moment before that of all the others.
+// Slurm's order already lies with the nodes by then, or a slow scancel would make the exit a plain one.
 func TestBridgeLeavesTasksTheirGraceThoughTheScriptExitsAtSlurmsSignal(t *testing.T) {
 	s := newBridgedSite(t, true)
 	spec := s.workflow(savingTasks("12")+` &
 sh -c 'trap "sleep 12 && echo helper >> saved; exit" TERM; while :; do sleep 0.1; done' &
-trap 'trap "" TERM; (sleep 0.2; scancel $SLURM_JOB_ID) & exit 0' TERM
+trap 'trap "" TERM; (sleep 0.2; echo > exited) & exit 0' TERM
 until [ -e now ]; do sleep 0.1; done; kill $$`, "true")
 	spec.Grace = new(25.0)
 	s.submit(spec)
 	s.read("up-0")
 	s.read("up-1")
 	time.Sleep(15 * time.Second) // The lease comes to cover the grace.
+	s.signal("ash1", syscall.SIGSTOP)
+	s.signal("ash2", syscall.SIGSTOP)
+	s.slurm(ash, "scancel", "--state=RUNNING", "--user="+owner)
 	s.touch("now")
+	s.read("exited")
+	s.signal("ash1", syscall.SIGCONT)
+	s.signal("ash2", syscall.SIGCONT)
 	s.wantSaves(3)
 }
 
