@@ -287,14 +287,6 @@ func (g *guards) toldHere() bool {
 	return told
 }
 
-// shutDown returns another node whose guard alone has had SIGTERM, or "".
-func (g *guards) shutDown() string {
-	if g.said[toldWord] == nil || g.toldHere() {
-		return ""
-	}
-	return g.toldFirst
-}
-
 // stay has the guards go on after a SIGTERM that did not end the job.
 func (g *guards) stay() {
 	delete(g.said, toldWord)

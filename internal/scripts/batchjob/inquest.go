@@ -41,6 +41,8 @@ type inquest struct {
 	counted                        core.Time
 	// ended is set if an answer was that Slurm has ended the job, or if the batch script has died, after which it does.
 	ended bool
+	// noticed is set if the last answer was that Slurm has given notice of a preemption.
+	noticed bool
 	// slurmdsBy is until when the guards' word of their slurmds is awaited, or zero.
 	slurmdsBy core.Time
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
@@ -151,6 +153,15 @@ func (s *guardedScripts) silentNode() (node string, lastWord core.Time) {
 	return node, lastWord
 }
 
+// shutDown returns another node whose guard alone has had SIGTERM, or "". A notice of preemption
+// signals every node's, and may reach this one any time later.
+func (s *guardedScripts) shutDown() string {
+	if s.guards.said[toldWord] == nil || s.guards.toldHere() || s.noticed && s.counted >= s.guards.toldAt {
+		return ""
+	}
+	return s.guards.toldFirst
+}
+
 // watchNodes stops the script if another node is lost.
 func (s *guardedScripts) watchNodes(swept bool) {
 	if s.findLoss(swept) {
@@ -176,17 +187,17 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 		return false
 	case g.forsaken != "" && (s.stopped == 0 || g.forsakenAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s lost touch with the first", g.forsaken)
-	case told && s.stopped == 0 && g.shutDown() == "":
+	case told && s.stopped == 0 && s.shutDown() == "":
 		if s.heeding == 0 {
 			g.stay()
 		}
 		return false
-	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
+	case missing != "" && !s.countedSince(since.Add(quietTime)), s.shutDown() != "" && !s.countedSince(g.toldAt):
 		return false
-	case s.signalled && s.stopped == 0 && g.shutDown() != "" && now < g.toldAt.Add(toldTime+pilot.SlurmsTurn):
+	case s.signalled && s.stopped == 0 && s.shutDown() != "" && now < g.toldAt.Add(toldTime+pilot.SlurmsTurn):
 		return false // Slurm's signal is on its way here, and ours would be a second.
-	case told && g.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
-		s.loss = fmt.Sprintf("its node %s was shut down", g.shutDown())
+	case told && s.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
+		s.loss = fmt.Sprintf("its node %s was shut down", s.shutDown())
 		// Slurm signals every guard of a job that it has ended, but this node's may have swept by then, and said nothing.
 		if s.ended {
 			s.loss = endedBySlurm

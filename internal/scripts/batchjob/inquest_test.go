@@ -45,6 +45,21 @@ func TestOneGuardsSignalIsAShutdownOnlyIfSlurmSaysThatTheJobRunsOn(t *testing.T)
 	}
 }
 
+func TestANoticeOfPreemptionThatHasReachedOneGuardIsNoShutdown(t *testing.T) {
+	t.Setenv("SLURMD_NODENAME", "ash1")
+	events := make(chan func(), 1)
+	s := &guardedScripts{
+		ticket: &wire.PilotTicket{Commands: fakeCommand(t, "squeue", "echo 'RUNNING|2027-01-01T08:00:00|ash[1-2]|'"), NodeTimeout: int64(time.Hour)},
+		post:   func(event func()) { events <- event }, roll: newRoll("ash[1-2]"), state: &wire.ShareState{},
+		guards: &guards{nodes: 2, said: map[string]map[string]int64{}}, inquest: inquest{stopped: watchdog.Now().Add(time.Minute)},
+	}
+	s.guards.hear("ash2", toldWord, 0)
+	s.findLoss(true)
+	if (<-events)(); s.findLoss(true) {
+		t.Errorf("the pilot says that %s", s.loss)
+	}
+}
+
 func TestAnExitAtSlurmsSignalHasTwoReadingsWhileTheControllerStaysAway(t *testing.T) {
 	t.Setenv("SLURMD_NODENAME", "ash1")
 	const exit = core.Time(time.Minute)

@@ -68,7 +68,7 @@ func (s *guardedScripts) countedSince(since core.Time) bool {
 		s.counting, s.recounting = true, s.counted >= since
 		askSlurm(s.ticket, s.post, func(job standing) {
 			s.counting, s.counted, s.answered = false, began, job.ended || job.nodes != nil
-			if job.ended {
+			if s.noticed = job.preempted && !job.ended; job.ended {
 				s.ended = true
 				s.note(job)
 			}
