@@ -20,12 +20,14 @@ type peer struct {
 }
 
 func newPeer(t *testing.T) *peer {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // Such a socket takes no filter.
+	listener, err := plain.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	p := &peer{T: t, TCPListener: listener}
+	p := &peer{T: t, TCPListener: listener.(*net.TCPListener)}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			p.calls.Add(1)
