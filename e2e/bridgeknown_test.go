@@ -7,10 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 // flood says if Slurm has more jobs than one workflow calls for.
@@ -86,4 +88,23 @@ func TestBridgeHoldsAPieceThatFailsAfterACutAmongItsNodes(t *testing.T) {
 			t.Errorf("it is %v", job.Summary)
 		}
 	})
+}
+
+func TestBridgeHoldsAPieceThatFailsForASlurmdWhichHung(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow(`echo > up; until [ -e enough ]; do sleep 0.1; done
+srun true; echo $? > code; until [ -e back ]; do sleep 0.1; done; exit $(cat code)`, "true")).Id
+	s.read("up")
+	s.signal("ash2", syscall.SIGSTOP)
+	s.touch("enough")
+	if code := s.read("code"); code == "0" {
+		t.Fatal("its step did not fail")
+	}
+	s.signal("ash2", syscall.SIGCONT)
+	s.touch("back")
+	var wrong error
+	if job, _ := s.awaitFate(id); job.Ended != 0 {
+		wrong = fmt.Errorf("it is %v", job.Summary)
+	}
+	knownbug.Expect(t, "G10-1", wrong)
 }

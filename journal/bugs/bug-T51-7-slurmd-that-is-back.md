@@ -17,4 +17,6 @@ A guard now makes its first call before it says that it is there. Until now a `s
 | Count only the last 15 minutes, as for a cut | A script may run other steps for hours before it exits with the first error |
 | Call `slurmd` every few seconds | It would also see one that only hangs, but starts a process on every node of every job that often |
 
+**What is left** is G10-1. A `slurmd` that only hangs for longer than `srun` waits is the same daemon afterwards. `TestBridgeHoldsAPieceThatFailsForASlurmdWhichHung` is expected to fail.
+
 **Tests.** `TestAGuardTellsWhatHasBecomeOfItsSlurmd`. On real Slurm, `TestBridgeHoldsAPieceThatFailsForADeadSlurmdWhichIsBack` and `TestBridgeLetsAPieceFailAfterAReconfigure`.
