@@ -3271,8 +3271,10 @@ func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
 }
 
 type RouteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Env has the sender's own variables, as NAME=value entries, if a script is to inherit them.
+	Env           [][]byte `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3314,12 +3316,25 @@ func (x *RouteRequest) GetSpec() *JobSpec {
 	return nil
 }
 
+func (x *RouteRequest) GetEnv() [][]byte {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scheduler is the number of the one that takes the job.
 	Scheduler int32 `protobuf:"varint,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
 	// Key is a new one. A first try with it may have fresh_key, and every try by its first sender may have sought.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Env has those of the request's entries that `tutti submit` would pass on. It lacks those of a job in which the sender
+	// runs, and is empty if the job is for another user. Warnings name any of the user's own that are left out.
+	Env      []string `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
+	Warnings []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Patterns has, for each piece, what `tutti submit` would set in its script.
+	Patterns      []bool `protobuf:"varint,5,rep,packed,name=patterns,proto3" json:"patterns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3366,6 +3381,27 @@ func (x *RouteResponse) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *RouteResponse) GetEnv() []string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetPatterns() []bool {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
 }
 
 type RetryRequest struct {
@@ -8258,12 +8294,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
 	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\x12+\n" +
-	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"5\n" +
+	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"G\n" +
 	"\fRouteRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"?\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x10\n" +
+	"\x03env\x18\x02 \x03(\fR\x03env\"\x89\x01\n" +
 	"\rRouteResponse\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\x05R\tscheduler\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"4\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x10\n" +
+	"\x03env\x18\x03 \x03(\tR\x03env\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x12\x1a\n" +
+	"\bpatterns\x18\x05 \x03(\bR\bpatterns\"4\n" +
 	"\fRetryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\"4\n" +

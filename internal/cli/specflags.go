@@ -296,7 +296,7 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 		spec.StageDir = here
 	}
 	own := f.environment(v, spec.User)
-	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
+	folder, inherited, warn := jobenv.Within(here, f.folder), jobenv.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range spec.Pieces {
 		jobspec.CopyScriptBetween(piece, s.IsFar)
@@ -309,7 +309,7 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 			}
 			// Only a script whose directives were read has patterns yet, and its --export has been applied.
 			if !script.Patterns && !script.Hetjob {
-				warn(append(sbatch.Overridden(script.Env...), sbatch.Withheld(own)...)...)
+				warn(append(sbatch.Overridden(script.Env...), jobenv.Withheld(own)...)...)
 				script.Env = slices.Concat(inherited, script.Env)
 				jobenv.Self().Give(script, jobenv.UsualLimits)
 				if sbatch.HasDirectives(script.Text) {
@@ -330,7 +330,7 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 
 func (f *specFlags) applyFlags(spec *tuttiv1.JobSpec, script *tuttiv1.Script) {
 	script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
-	script.Patterns = script.Patterns || spec.Array != nil || jobenv.MeantAsPattern(script.Output)
+	script.Patterns = jobenv.WantsPatterns(spec, script)
 	script.Env = append(script.Env, f.env...)
 }
 

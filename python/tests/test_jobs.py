@@ -1,6 +1,8 @@
 """What a program does on a healthy site."""
 
 import json
+import os
+import stat
 from datetime import timedelta
 from pathlib import Path
 
@@ -23,6 +25,63 @@ def test_a_workflow_runs_here_with_this_environment(client: tutti.Client, monkey
     assert (job.ok, job.name) == (True, "première")
     assert client.output(job, 0) == f"kept 7\n{Path.cwd()}\n"
     assert client.output(job, 1) == "[]\n"
+
+
+def test_a_job_gets_nothing_of_the_job_that_submits_it(client: tutti.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in ("SLURM_JOB_ID", "SLURM_NTASKS", "SLURM_MEM_PER_NODE", "SLURM_NTASKS_HET_GROUP_1", "CASE", "SLURM_OWN"):
+        monkeypatch.setenv(name, "8")
+    script = "echo [$SLURM_NTASKS$SLURM_MEM_PER_NODE$SLURM_NTASKS_HET_GROUP_1] $CASE $SLURM_OWN $SLURM_CPUS_PER_GPU"
+    job = client.submit(Piece("ash", 1, script, env={"CASE": 7, "SLURM_CPUS_PER_GPU": 2}), limit=60)
+    assert client.output(client.wait(job, timeout=PATIENCE)) == "[] 7 8 2\n"
+
+
+def test_a_variable_that_is_not_text_is_left_out(client: tutti.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LATIN", os.fsdecode(b"caf\xe9"))
+    with pytest.warns(UserWarning, match="LATIN.*not UTF-8"):
+        job = client.submit(Piece("ash", 1, r"printf '[%s]\r\n' $LATIN"), limit=60)
+    assert client.output(client.wait(job, timeout=PATIENCE)) == "[]\r\n"
+
+
+def test_an_admins_variables_reach_no_other_user(client: tutti.Client) -> None:
+    job = client.cancel(client.submit(Piece("ash", 1, "true", env={"CASE": 7}), limit=60, user="bob", held=True))
+    assert client.call("Get", job)["job"]["spec"]["pieces"][0]["script"]["env"] == ["CASE=7"]
+
+
+def test_a_script_has_this_umask(client: tutti.Client) -> None:
+    usual = os.umask(0o077)
+    try:
+        job = client.submit(Piece("ash", 1, "touch secret"), limit=60)
+    finally:
+        os.umask(usual)
+    assert client.wait(job, timeout=PATIENCE).ok
+    assert stat.S_IMODE(Path("secret").stat().st_mode) == 0o600
+
+
+def test_output_is_named_as_by_the_command(client: tutti.Client) -> None:
+    array = client.submit(Piece("ash", 1, "echo $TUTTI_ARRAY_INDEX", output="o-%a"), limit=60, array="0-2")
+    job = client.submit(Piece("ash", 1, "echo a", output="o-%j"), Piece("birch", 1, "echo b", output="o-10%noise"), limit=60)
+    assert all(job.ok for job in client.as_completed([array, job], timeout=PATIENCE))
+    written = {path.name: path.read_text().strip() for path in Path().glob("o-*")}
+    assert written == {"o-0": "0", "o-1": "1", "o-2": "2", f"o-{job.id}": "a", "o-10%noise": "b"}
+
+
+def test_a_forked_process_takes_no_answer_of_its_parents(client: tutti.Client) -> None:
+    def sockets() -> set[str]:
+        links = (os.path.realpath(path) for path in Path("/proc/self/fd").iterdir())
+        return {link.partition("socket:")[2] for link in links if "socket:" in link}
+
+    others = sockets()
+    job = client.cancel(client.submit(Piece("ash"), limit=60, held=True))
+    parents = sockets() - others
+    assert parents
+    if (child := os.fork()) == 0:
+        code = 1
+        try:
+            code = 2 if parents & sockets() else 0 if client.get(job).id == job.id else 3
+        finally:
+            os._exit(code)
+    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 0
+    assert client.get(job).id == job.id
 
 
 def test_jobs_come_as_they_finish(client: tutti.Client) -> None:

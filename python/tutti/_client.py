@@ -1,5 +1,6 @@
 """The client that programs use."""
 
+import base64
 import os
 import subprocess
 import warnings
@@ -19,7 +20,7 @@ MAX_IDS = 1000
 
 
 class Client:
-    """Acts for the holder of one credential. Any number of threads may share it.
+    """Acts for the holder of one credential. Any number of threads may share it, and forked processes may use it.
 
     The credential is by default $TUTTI_CREDENTIAL, or else credential.pem in $TUTTI_DIR or ~/.tutti. Each call finds its
     scheduler's leader, and keeps trying for `timeout` seconds. Those that wait for jobs or follow events outlast any outage.
@@ -66,7 +67,12 @@ class Client:
         spec |= {"after": [{"kind": "KIND_AFTER_OK", "job": _id(job)} for job in after_ok] + list(more.pop("after", ()))}
         spec |= {"array": {"indices": array, "throttle": more.pop("throttle", 0)} if array else None, **more}
         deadline = Deadline(self.timeout)
-        route = self._site.ask_any("Route", {"spec": spec}, deadline)
+        own = os.environb.items() if any(piece.inherits for piece in pieces) else ()
+        env = [base64.b64encode(b"=".join(variable)).decode() for variable in own]
+        route = self._site.ask_any("Route", {"spec": spec, "env": env}, deadline)
+        for warning in route.get("warnings", ()):
+            warnings.warn(warning, stacklevel=2)
+        spec["pieces"] = [piece.to_json(route.get("env", ()), route["patterns"][i]) for i, piece in enumerate(pieces)]
         # Nobody else can know a key that has just been drawn. The scheduler looks for any other on the whole site.
         spec |= {"key": key or route["key"], "fresh_key": not key}
         request = {"spec": spec, "sought": not key}
@@ -161,11 +167,12 @@ class Client:
         """Returns what a job or one of its pieces has written. It runs `tutti output`, which can reach the job's nodes."""
         command = ["tutti", "output", str(_id(job)), "--credential", str(self.credential), "--timeout", f"{self.timeout or 0}s"]
         command += [] if piece is None else ["--only-piece", str(piece)]
-        ran = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
+        ran = subprocess.run(command, capture_output=True, check=False)  # Reading it as text would change each \r.
         if ran.returncode == 0:
-            return ran.stdout
+            return ran.stdout.decode(errors="replace")
+        why = ran.stderr.decode(errors="replace").strip()
         codes = {2: "invalid_argument", 3: "permission_denied", 4: "not_found", 7: "out_of_range"}
-        raise Refused(ran.stderr.strip(), codes[ran.returncode]) if ran.returncode in codes else Unavailable(ran.stderr.strip())
+        raise Refused(why, codes[ran.returncode]) if ran.returncode in codes else Unavailable(why)
 
     def _scheduler(self, job: int, deadline: Deadline) -> Scheduler:
         if scheduler := self._site.scheduler(job % MAX_SCHEDULERS, deadline):

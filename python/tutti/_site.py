@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import math
+import os
 import random
 import select
 import socket
@@ -14,6 +15,7 @@ import tempfile
 import threading
 import time
 import tomllib
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -116,6 +118,12 @@ class Site:
             with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
                 if hints.is_file():
                     self._adopt(json.loads(hints.read_bytes())["schedulers"][: len(self.schedulers)])
+        _sites.add(self)
+
+    def forked(self) -> None:
+        """Lets go of what a new process shares with its parent, which could read its answers. Closing sends nothing."""
+        self._lock = threading.Lock()
+        self.close()
 
     def close(self) -> None:
         for scheduler in self.schedulers:
@@ -277,6 +285,17 @@ class Site:
                     if is_last:
                         return
                     yield json.loads(response.read(size))
+
+
+_sites: weakref.WeakSet[Site] = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    for site in _sites:
+        site.forked()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 def _headers(scheduler: Scheduler, content_type: str, forward: bool) -> dict[str, str]:

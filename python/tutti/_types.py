@@ -1,5 +1,6 @@
 """What is sent to a site and what comes back, and their forms in the API's JSON."""
 
+import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
@@ -17,13 +18,21 @@ def seconds(length: Seconds) -> float:
     return length.total_seconds() if isinstance(length, timedelta) else length
 
 
+def _umask() -> int | None:
+    """os.umask would change it for a moment, under the other threads."""
+    with contextlib.suppress(OSError, IndexError):
+        return int(Path("/proc/self/status").read_bytes().partition(b"\nUmask:")[2].split()[0], 8)
+    return None
+
+
 @dataclass(frozen=True)
 class Piece:
     """Some nodes of one cluster, and the script that runs on the first of them.
 
     Without a script, the piece only occupies its nodes. The amounts are the least that each node must have, with
-    memory in bytes. The script runs in `dir`, by default this folder. It gets this process's environment with `env`
-    laid over it, or only `env` if `inherit_env` is false. `more` takes any other fields of the API's Piece, and
+    memory in bytes. The script runs in `dir`, by default this folder. It gets this process's umask, its group,
+    and the variables that `tutti submit` would pass on, with `env` laid over them. If `inherit_env` is false, it gets only
+    `env`. `output` may have patterns such as %j and %a. `more` takes any other fields of the API's Piece, and
     `more_script` any of its Script.
     """
 
@@ -45,18 +54,27 @@ class Piece:
     more: Mapping[str, Any] = field(default_factory=dict)
     more_script: Mapping[str, Any] = field(default_factory=dict)
 
-    def to_json(self) -> JSON:
+    @property
+    def inherits(self) -> bool:
+        return self.script is not None and self.inherit_env and self._at_home
+
+    @property
+    def _at_home(self) -> bool:
+        """A partner's site has other folders and accounts, and must not be shown this one's secrets."""
+        return all("/" not in way.get("cluster", "") for way in [{"cluster": self.cluster}, *self.more.get("or", ())])
+
+    def to_json(self, inherited: Sequence[str] = (), patterns: bool = False) -> JSON:
+        """The site says what is inherited, and whether there are patterns."""
         plain = ("cluster", "nodes", "name", "cpus", "memory", "gpus", "gpu_type", "features", "service")
         piece: JSON = {name: getattr(self, name) for name in plain}
         if self.script is not None:
-            # A partner's site has other folders and accounts, and must not be shown this one's secrets.
-            at_home = all("/" not in way.get("cluster", "") for way in [piece, *self.more.get("or", ())])
-            env = {**(os.environ if self.inherit_env and at_home else {}), **self.env}
+            here = {"dir": str(Path(self.dir or "").absolute()), "umask": _umask(), "gid": os.getegid()}
             piece["script"] = {
                 "text": self.script,
-                "dir": str(Path(self.dir or "").absolute()) if at_home else os.fspath(self.dir or ""),
+                **(here if self._at_home else {"dir": os.fspath(self.dir or "")}),
                 "output": os.fspath(self.output),
-                "env": [f"{name}={value}" for name, value in env.items()],
+                "patterns": patterns,
+                "env": [*(inherited if self.inherits else ()), *(f"{name}={value}" for name, value in self.env.items())],
                 **self.more_script,
             }
         return {**piece, **self.more}

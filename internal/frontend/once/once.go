@@ -29,7 +29,7 @@ import (
 // Its resource limits are left out, since each login node has its own.
 func Origin(words ...string) uint64 {
 	dir, _ := os.Getwd() // A command that needs it has failed already.
-	self, env := jobenv.Self(), slices.DeleteFunc(sbatch.Inheritable(os.Environ()), namesThisHost)
+	self, env := jobenv.Self(), slices.DeleteFunc(jobenv.Inheritable(os.Environ()), namesThisHost)
 	return jobspec.Origin(append(slices.Clip(words), dir, fmt.Sprint(self.Umask, self.Gid), sbatch.UmaskIn(os.Environ())), env)
 }
 
@@ -39,7 +39,7 @@ func FormerOrigin(words ...string) uint64 {
 	process := &tuttiv1.Script{}
 	jobenv.Self().Give(process, jobspec.LimitNames)
 	inherited, _ := proto.MarshalOptions{Deterministic: true}.Marshal(process) // It has only numbers and our own names.
-	return jobspec.FormerOrigin(append(slices.Clip(words), dir, string(inherited), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
+	return jobspec.FormerOrigin(append(slices.Clip(words), dir, string(inherited), sbatch.UmaskIn(os.Environ())), jobenv.Inheritable(os.Environ()))
 }
 
 // namesThisHost matches the HOST that some shells set, but not a user's own.

@@ -61,7 +61,7 @@ func (r *reader) placeAbroad(pieces []*tuttiv1.Piece, whole part, exported []str
 // named returns the variables that --export names. A value from here is not expanded again there.
 func (r *reader) named(export setting) (env []string) {
 	for _, item := range SplitExport(export.value) {
-		switch value := jobenv.Value(Inheritable(r.Env), item); {
+		switch value := jobenv.Value(jobenv.Inheritable(r.Env), item); {
 		case strings.EqualFold(item, "ALL"):
 			r.warn(export.at, "a partner's cluster, or one that is reached through ssh, gets only the variables that --export names")
 		case strings.Contains(item, "="):

@@ -13,39 +13,6 @@ import (
 	"tutti/internal/scripts/jobenv"
 )
 
-// echoedOptions are inputs of srun that Slurm's also sets in its tasks, to say which options it had.
-var echoedOptions = []string{"SLURM_LABELIO", "SLURM_CPU_BIND", "SLURM_MEM_BIND", "SLURM_CPU_FREQ_REQ"}
-
-// Inheritable returns the entries of an environment that a new job may be given.
-// Those that describe a run would describe the job that submitted this one.
-func Inheritable(env []string) []string {
-	// A job that appends is told so in a variable, which outside a job is the user's word to srun.
-	enclosed, inStep := inJob(env), jobenv.Value(env, "SLURM_STEP_ID") != ""
-	return slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
-		name, _, ok := strings.Cut(entry, "=")
-		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name) ||
-			enclosed && entry == "SLURM_OPEN_MODE=a" || inStep && slices.Contains(echoedOptions, name)
-	})
-}
-
-func inJob(env []string) bool {
-	return jobenv.Value(env, "SLURM_JOB_ID") != "" || jobenv.Value(env, "TUTTI_JOB_ID") != ""
-}
-
-// Withheld says which of a user's own variables are not inheritable, and why.
-func Withheld(env []string) (warnings []string) {
-	enclosed := inJob(env)
-	for _, entry := range env {
-		switch name, _, _ := strings.Cut(entry, "="); {
-		case !utf8.ValidString(entry):
-			warnings = append(warnings, fmt.Sprintf("the variable %.80q is not passed on, because it is not UTF-8", name))
-		case jobenv.DescribesRun(name) && !enclosed && name != "SLURM_UMASK":
-			warnings = append(warnings, fmt.Sprintf("the variable %s is not passed on, because each job is given its own", name))
-		}
-	}
-	return warnings
-}
-
 // Overridden warns of the entries, among some that were asked for by name, that a run may replace or remove.
 func Overridden(entries ...string) (warnings []string) {
 	for _, entry := range entries {
@@ -59,7 +26,7 @@ func Overridden(entries ...string) (warnings []string) {
 // exported returns the variables that --export passes on, and those that describe
 // the submission. Later entries override earlier ones.
 func (r *reader) exported(export setting) []string {
-	inherited := Inheritable(r.Env)
+	inherited := jobenv.Inheritable(r.Env)
 	starting := func(prefix string) []string {
 		return slices.DeleteFunc(slices.Clone(inherited), func(entry string) bool { return !strings.HasPrefix(entry, prefix) })
 	}
@@ -73,7 +40,7 @@ func (r *reader) exported(export setting) []string {
 		switch {
 		case isAll(item):
 			env, inherited = append(env, inherited...), nil
-			for _, warning := range Withheld(r.Env) {
+			for _, warning := range jobenv.Withheld(r.Env) {
 				r.warn("", "%s", warning)
 			}
 		case item[0] == '=':
@@ -91,7 +58,7 @@ func (r *reader) exported(export setting) []string {
 	}
 	// Slurm's commands find the site by these, as Slurm's own do by SLURM_CONF. The job may run in another folder.
 	for _, name := range []string{"TUTTI_DIR", "TUTTI_CREDENTIAL"} {
-		if path := jobenv.Value(slices.Concat(Inheritable(r.Env), env), name); path != "" {
+		if path := jobenv.Value(slices.Concat(jobenv.Inheritable(r.Env), env), name); path != "" {
 			env = append(env, name+"="+jobenv.Within(r.Dir, path))
 		}
 	}

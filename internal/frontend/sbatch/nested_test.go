@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 )
 
 func TestAPieceMayBeADependency(t *testing.T) {
@@ -15,14 +16,14 @@ func TestAPieceMayBeADependency(t *testing.T) {
 
 func TestAJobsAppendModeIsNotInherited(t *testing.T) {
 	const appends = "SLURM_OPEN_MODE=a"
-	if slices.Contains(Inheritable([]string{"SLURM_JOB_ID=7", appends}), appends) || !slices.Contains(Inheritable([]string{appends}), appends) {
+	if slices.Contains(jobenv.Inheritable([]string{"SLURM_JOB_ID=7", appends}), appends) || !slices.Contains(jobenv.Inheritable([]string{appends}), appends) {
 		t.Error("it is passed on from a job, or not from a user")
 	}
 }
 
 func TestAnEnclosingStepsOptionsAreNotInherited(t *testing.T) {
 	const labels = "SLURM_LABELIO=1"
-	if slices.Contains(Inheritable([]string{"SLURM_STEP_ID=0", labels}), labels) || !slices.Contains(Inheritable([]string{"SLURM_JOB_ID=7", labels}), labels) {
+	if slices.Contains(jobenv.Inheritable([]string{"SLURM_STEP_ID=0", labels}), labels) || !slices.Contains(jobenv.Inheritable([]string{"SLURM_JOB_ID=7", labels}), labels) {
 		t.Error("it is passed on from a step, or not from a script")
 	}
 }
