@@ -171,7 +171,10 @@ func (s *scanner) set(o *option, value, at string) {
 		o = exactOption(o.means)
 	}
 	s.settings++
-	s.parts[len(s.parts)-1][o.name] = setting{o, value, at, s.source, s.settings}
+	given := setting{o, value, at, s.source, s.settings}
+	if s.parts[len(s.parts)-1][o.name] = given; o.name == "mail-type" {
+		s.mailTypes = append(s.mailTypes, given)
+	}
 }
 
 // environment returns the settings that SBATCH_* variables make.

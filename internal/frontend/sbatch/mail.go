@@ -9,7 +9,6 @@ import (
 
 // mailTypes has the events that each of Slurm's words stands for. As in Slurm, a job fails if it ends in any way but completing.
 var mailTypes = map[string][]string{
-	"NONE":           nil,
 	"BEGIN":          {jobspec.EventStarted},
 	"END":            {jobspec.NotifyEnd},
 	"FAIL":           {"failed", "timeout", "cancelled"},
@@ -21,17 +20,23 @@ var mailTypes = map[string][]string{
 
 // notify reads --mail-type and --mail-user. A script that Slurm takes must not be refused for either.
 func (r *reader) notify(whole part) (events []string, to string) {
-	s, user := whole["mail-type"], whole["mail-user"]
+	user := whole["mail-user"]
 	if err := jobspec.CheckRecipients(user.value); err != nil {
 		r.warn(user.at, "no notice will be sent, because --mail-user's %v", err)
 		return nil, ""
 	}
-	for word := range strings.FieldsFuncSeq(strings.ToUpper(s.value), func(c rune) bool { return c == ',' }) {
-		meant, known := mailTypes[word]
-		if !known {
-			r.warn(s.at, "--mail-type's %.40q is ignored, because Tutti sends no such notice", word)
+	for _, s := range r.mailTypes {
+		words := list(strings.ToUpper(s.value))
+		if slices.Contains(words, "NONE") {
+			continue // It undoes only the words beside it.
 		}
-		events = append(events, meant...)
+		for _, word := range words {
+			meant, known := mailTypes[word]
+			if !known {
+				r.warn(s.at, "--mail-type's %.40q is ignored, because Tutti sends no such notice", word)
+			}
+			events = append(events, meant...)
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(events))), user.value
 }

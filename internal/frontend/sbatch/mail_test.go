@@ -20,3 +20,17 @@ func TestMailOptionsAskForNoticesAndRefuseNoScript(t *testing.T) {
 		}
 	}
 }
+
+func TestMailTypesAddUpAsInSlurm(t *testing.T) {
+	for _, test := range []struct{ directives, args, events string }{
+		{"--mail-type=begin\n#SBATCH --mail-type=end\n#SBATCH --mail-type=requeue", "", "end requeued started"},
+		{"--mail-type=begin", "--mail-type=end", "end started"},
+		{"--mail-type=begin", "--mail-type=none", "started"},
+		{"--mail-type=begin,none,end", "--mail-type=requeue", "requeued"},
+	} {
+		job := mustRead(t, request(test.directives, strings.Fields("-M corvid -t 5 "+test.args)...))
+		if got := strings.Join(job.Spec.Notify, " "); got != test.events {
+			t.Errorf("%q with %q gives %q", test.directives, test.args, got)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type reader struct {
 	described map[string]Cluster
 	// settings counts those read so far.
 	settings int
+	// mailTypes has every --mail-type that has been read. Slurm adds them up, wherever they are given.
+	mailTypes []setting
 	// parents is set if the job is the parent's wherever it runs.
 	parents bool
 }
