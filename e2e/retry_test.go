@@ -108,3 +108,10 @@ func TestARetryKeepsWhatWasChangedOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInteractiveJobHasNoRetry(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	s.says(7, "srun", "-p", "ash", "-t", "1", "sh", "-c", "exit 7")
+	id := s.finish(s.lastJob().Id, tuttiv1.State_STATE_FAILED).Summary.Id
+	sh.shows(sh.run(1, "retry", "--dir", string(s.Folder), strconv.FormatUint(id, 10)), "was interactive")
+}

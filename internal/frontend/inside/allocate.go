@@ -26,6 +26,8 @@ import (
 // An interactive job is an ordinary one whose script waits on a named pipe. Its owner keeps a visit open that writes to that,
 // so the job ends when the owner says so or falls silent, and no scheduler takes part.
 
+// attendedScript must begin with jobspec.InteractiveOpening.
+//
 //go:embed attended.sh
 var attendedScript string
 

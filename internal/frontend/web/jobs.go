@@ -17,7 +17,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/site"
-	"tutti/internal/frontend/inside"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 )
@@ -182,7 +181,7 @@ func detailOf(job *tuttiv1.Job) detail {
 	if job.Summary.State == tuttiv1.State_STATE_TIMEOUT && job.ExitCode != 0 {
 		d.ExitCode = &job.ExitCode
 	}
-	d.Marks.addIf(inside.IsInteractive(job.Spec), "interactive")
+	d.Marks.addIf(jobspec.IsInteractive(job.Spec), "interactive")
 	d.Marks.addIf(job.Spec.GetNoRequeue(), "no requeue")
 	d.Marks.addIf(len(job.Spec.GetRetryOn()) > 0, "retries "+jobspec.DescribeRetries(job.Spec))
 	for i, asked := range job.Spec.GetPieces() {

@@ -28,6 +28,8 @@ func CheckRetry(job *tuttiv1.Job, user string, admin bool) error {
 		why = "is a partner's guest: retry it at its own site"
 	case job.Spec.Book:
 		why = "was a booking, which needs a new time: submit it again"
+	case IsInteractive(job.Spec):
+		why = "was interactive, so the site does not have its command: run that again"
 	case Singleton(job.Spec):
 		why = "is a singleton, which must look for its namesakes afresh: submit it again"
 	default:
