@@ -3,7 +3,6 @@ package lobby
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -14,28 +13,70 @@ import (
 )
 
 // A notice is saved with its event, and removed only once it has been delivered. So a new leader may repeat one, but loses none.
-// They stay on disk, since a program that fails for a day can leave a million. Those that have failed queue apart, and delay no other.
+// They stay on disk, since a program that fails for a day can leave a million. Those that have failed queue and run apart, and delay no other.
 
 const (
 	noticeTable = 'Q'
-	// noticesAtOnce bounds the runs of the site's program.
+	// noticesAtOnce bounds the runs of the site's program for first tries, and repeatsAtOnce those for later ones.
 	noticesAtOnce = 8
+	repeatsAtOnce = 4
 	// A notice that has failed is tried again after noticeRest, until it is noticeLife old.
 	noticeRest = 30 * time.Second
 	noticeLife = 3 * units.Day
 )
 
-// A Deliverer runs the site's program for each notice. It calls done as part of a batch, with what each run that failed has said.
-type Deliverer func(notices []*rows.Notice, done func(failures []string))
+// A Deliverer runs the site's program for a notice. It calls done as part of a batch, with what the program has said if it failed.
+type Deliverer func(notice *rows.Notice, done func(failure string))
 
 type outbox struct {
 	deliver Deliverer
 	// fresh and failed are nil unless the site has a program.
-	fresh, failed *noticeQueue
+	fresh, failed *noticePool
 	timer         timers.Timer
-	busy          bool
 	// failure is the program's last.
 	failure string
+}
+
+// A noticePool moves its waiting notices to lanes. Each lane runs the program by itself, so a run that hangs holds up no other lane.
+type noticePool struct {
+	waiting *noticeQueue
+	lanes   []*noticeLane
+}
+
+// A noticeLane has notices of only one job at a time, and keeps their order.
+type noticeLane struct {
+	*noticeQueue
+	// running is its first notice, or nil if the program has not been started for that.
+	running *rows.Notice
+}
+
+// openPool takes the queues whose numbers are first, and every second one after it.
+func openPool(env core.SchedulerEnv, first, lanes uint64) *noticePool {
+	p := &noticePool{waiting: openQueue(env, first)}
+	for i := range lanes {
+		p.lanes = append(p.lanes, &noticeLane{noticeQueue: openQueue(env, first+2*(i+1))})
+	}
+	return p
+}
+
+// laneFor returns the lane that has a job's notices, or else a free one, or nil.
+func (p *noticePool) laneFor(job uint64) (free *noticeLane) {
+	for _, lane := range p.lanes {
+		if lane.running == nil {
+			free = lane
+		} else if lane.running.Event.Id == job {
+			return lane
+		}
+	}
+	return free
+}
+
+func (p *noticePool) size() int {
+	size := p.waiting.size()
+	for _, lane := range p.lanes {
+		size += lane.size()
+	}
+	return size
 }
 
 type noticeQueue struct {
@@ -50,7 +91,17 @@ func openQueue(env core.SchedulerEnv, number uint64) *noticeQueue {
 	return q
 }
 
-func (q *noticeQueue) save() { q.env.Put(core.NumberKey(noticeTable, q.number), q.row) }
+func (q *noticeQueue) size() int { return int(q.row.Last - q.row.Done) }
+
+// save leaves no row for an empty queue.
+func (q *noticeQueue) save() {
+	if key := core.NumberKey(noticeTable, q.number); q.size() > 0 {
+		q.env.Put(key, q.row)
+	} else {
+		q.env.Delete(key)
+		q.row.Reset()
+	}
+}
 
 func (q *noticeQueue) push(notice *rows.Notice) {
 	q.row.Last++
@@ -58,10 +109,10 @@ func (q *noticeQueue) push(notice *rows.Notice) {
 	q.save()
 }
 
-// at returns the notice with so many before it, or nil.
-func (q *noticeQueue) at(place int) *rows.Notice {
-	notice, n := &rows.Notice{}, q.row.Done+uint64(place)+1
-	if n > q.row.Last || !q.env.Get(core.NumberKey(noticeTable, q.number, n), notice) {
+// first returns nil if the queue is empty.
+func (q *noticeQueue) first() *rows.Notice {
+	notice := &rows.Notice{}
+	if q.size() == 0 || !q.env.Get(core.NumberKey(noticeTable, q.number, q.row.Done+1), notice) {
 		return nil
 	}
 	return notice
@@ -78,7 +129,7 @@ func (l *Lobby) DeliverWith(deliver Deliverer) { l.outbox.deliver = deliver }
 
 func (l *Lobby) startNotices() {
 	if o := &l.outbox; o.deliver != nil && o.fresh == nil {
-		o.fresh, o.failed = openQueue(l.env, 0), openQueue(l.env, 1)
+		o.fresh, o.failed = openPool(l.env, 0, noticesAtOnce), openPool(l.env, 1, repeatsAtOnce)
 		l.timers.Set(&o.timer, l.env.Now(), l.sendNotices)
 	}
 }
@@ -87,23 +138,20 @@ func (l *Lobby) startNotices() {
 func (l *Lobby) Notify(spec *tuttiv1.JobSpec, event *tuttiv1.JobEvent) {
 	if o := &l.outbox; o.deliver != nil {
 		l.startNotices()
-		o.fresh.push(&rows.Notice{Event: event, To: cmp.Or(spec.NotifyTo, spec.User), Queued: int64(l.env.Now())})
+		o.fresh.waiting.push(&rows.Notice{Event: event, To: cmp.Or(spec.NotifyTo, spec.User), Queued: int64(l.env.Now())})
 		l.timers.Set(&o.timer, l.env.Now(), l.sendNotices)
 	}
 }
 
-// sendNotices takes one round from the fronts of both queues. It has no two of one job, so that those keep their order.
 func (l *Lobby) sendNotices() {
 	o, now := &l.outbox, l.env.Now()
-	if o.busy {
-		return
-	}
-	var round []*rows.Notice
-	var from []*noticeQueue
-	for _, q := range []*noticeQueue{o.failed, o.fresh} {
-		for place := 0; len(round) < noticesAtOnce && (q == o.fresh || place < noticesAtOnce/2); place++ {
-			next := q.at(place)
-			if next == nil || slices.ContainsFunc(round, func(n *rows.Notice) bool { return n.Event.Id == next.Event.Id }) {
+	for _, pool := range []*noticePool{o.fresh, o.failed} {
+		for _, lane := range pool.lanes {
+			l.runLane(lane)
+		}
+		for next := pool.waiting.first(); next != nil; next = pool.waiting.first() {
+			lane := pool.laneFor(next.Event.Id)
+			if lane == nil {
 				break
 			}
 			// A failure that lies ahead was dated by a clock that has since been put back.
@@ -111,34 +159,37 @@ func (l *Lobby) sendNotices() {
 				l.timers.Set(&o.timer, due, l.sendNotices)
 				break
 			}
-			round, from = append(round, next), append(from, q)
+			pool.waiting.pop()
+			lane.push(next)
+			l.runLane(lane)
 		}
-	}
-	if len(round) > 0 {
-		o.busy = true
-		o.fresh.save() // Nobody may hear of an event that a crash could undo.
-		l.env.WhenSaved(func() { o.deliver(round, func(failures []string) { l.delivered(round, from, failures) }) })
 	}
 }
 
-func (l *Lobby) delivered(round []*rows.Notice, from []*noticeQueue, failures []string) {
-	o, now := &l.outbox, l.env.Now()
-	for i, notice := range round {
-		if from[i].pop(); failures[i] == "" {
-			continue
-		}
-		if o.failure, notice.Failed = failures[i], int64(now); now.Sub(core.Time(notice.Queued)) < noticeLife || l.env.Guessing() {
-			o.failed.push(notice)
+func (l *Lobby) runLane(lane *noticeLane) {
+	if lane.running != nil {
+		return
+	}
+	if lane.running = lane.first(); lane.running != nil {
+		lane.save() // Nobody may hear of an event that a crash could undo.
+		l.env.WhenSaved(func() { l.outbox.deliver(lane.running, func(failure string) { l.delivered(lane, failure) }) })
+	}
+}
+
+func (l *Lobby) delivered(lane *noticeLane, failure string) {
+	o, now, notice := &l.outbox, l.env.Now(), lane.running
+	lane.running = nil
+	if lane.pop(); failure != "" {
+		if o.failure, notice.Failed = failure, int64(now); now.Sub(core.Time(notice.Queued)) < noticeLife || l.env.Guessing() {
+			o.failed.waiting.push(notice)
 		}
 	}
-	o.busy = false
 	l.timers.Set(&o.timer, now, l.sendNotices)
 }
 
 func (o *outbox) warnings() []string {
-	if o.failed == nil || o.failed.row.Done == o.failed.row.Last || o.failure == "" {
+	if o.failed == nil || o.failed.size() == 0 || o.failure == "" {
 		return nil
 	}
-	waiting := units.Count(int(o.failed.row.Last-o.failed.row.Done), "notice")
-	return []string{fmt.Sprintf("%s could not be delivered, and will be tried again: %s", waiting, o.failure)}
+	return []string{fmt.Sprintf("%s could not be delivered, and will be tried again: %s", units.Count(o.failed.size(), "notice"), o.failure)}
 }

@@ -13,12 +13,14 @@ import (
 	"tutti/internal/contract/timers"
 )
 
-// A mailRig has only a lobby's notices. Its program fails for the address "nobody".
+// A mailRig has only a lobby's notices. Its program fails for the address "nobody", and hangs for "silent".
 type mailRig struct {
 	core.StateMachine
 	lobby *Lobby
 	env   *coretest.Env
 	runs  []uint64
+	// hung end the runs that hang.
+	hung []func(failure string)
 }
 
 func newMailRig() *mailRig {
@@ -29,14 +31,16 @@ func newMailRig() *mailRig {
 
 func (r *mailRig) failOver() {
 	r.lobby = &Lobby{env: r.env, timers: &timers.Queue{}}
-	r.lobby.DeliverWith(func(notices []*rows.Notice, done func([]string)) {
-		failures := make([]string, len(notices))
-		for i, notice := range notices {
-			if r.runs = append(r.runs, notice.Event.Id); notice.To == "nobody" {
-				failures[i] = "no such user"
-			}
+	r.lobby.DeliverWith(func(notice *rows.Notice, done func(string)) {
+		failure := ""
+		if r.runs = append(r.runs, notice.Event.Id); notice.To == "nobody" {
+			failure = "no such user"
 		}
-		r.env.Background(func() {}, func() { done(failures) })
+		if notice.To == "silent" {
+			r.hung = append(r.hung, done)
+		} else {
+			r.env.Background(func() {}, func() { done(failure) })
+		}
 	})
 	r.lobby.startNotices()
 }
@@ -92,7 +96,57 @@ func TestANoticeThatFailsIsRepeatedAndDelaysNoOther(t *testing.T) {
 			t.Fatalf("after %v more the program ran for %v", step.after, runs)
 		}
 	}
-	if len(r.env.Rows) != 2 || r.lobby.outbox.warnings() != nil {
+	if len(r.env.Rows) != 0 || r.lobby.outbox.warnings() != nil {
 		t.Errorf("what is left is %v", r.env.Rows)
+	}
+}
+
+func (r *mailRig) notify(to string, first, count uint64) (ids []uint64) {
+	for id := first; id < first+count; id++ {
+		r.lobby.Notify(&tuttiv1.JobSpec{User: "ann", NotifyTo: to}, &tuttiv1.JobEvent{Id: id})
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func (r *mailRig) endHung(failure string) {
+	for _, done := range r.hung {
+		done(failure)
+	}
+	r.hung = nil
+}
+
+func TestRepeatsThatHangDelayNoOtherNotice(t *testing.T) {
+	r := newMailRig()
+	r.notify("silent", 1, noticesAtOnce)
+	r.pass(0)
+	r.endHung("it took too long")
+	if runs := r.pass(noticeRest); len(runs) != repeatsAtOnce {
+		t.Fatalf("the program ran again for %v", runs)
+	}
+	if want, runs := r.notify("ann", 100, 40), r.pass(0); !slices.Equal(runs, want) {
+		t.Errorf("the program ran for %v", runs)
+	}
+	if said := strings.Join(r.lobby.outbox.warnings(), ""); !strings.Contains(said, "8 notices could not") {
+		t.Errorf("the warning is %q", said)
+	}
+}
+
+func TestAFirstTryThatHangsDelaysOnlyItsOwnJobsNotices(t *testing.T) {
+	r := newMailRig()
+	want := r.notify("silent", 1, 1)
+	r.notify("ann", 1, 1)
+	want = append(want, r.notify("ann", 100, 40)...)
+	if runs := r.pass(0); !slices.Equal(runs, want) {
+		t.Fatalf("the program ran for %v", runs)
+	}
+	r.hung = nil
+	r.failOver()
+	if runs := r.pass(time.Hour); len(runs) != 1 || len(r.hung) != 1 {
+		t.Fatalf("a new leader ran it for %v", runs)
+	}
+	r.endHung("")
+	if runs := r.pass(0); !slices.Equal(runs, []uint64{1}) || len(r.env.Rows) != 0 {
+		t.Errorf("it then ran for %v, and left %v", runs, r.env.Rows)
 	}
 }

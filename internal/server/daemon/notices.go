@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -15,17 +14,11 @@ import (
 )
 
 func (d *daemon) deliverer(env core.SchedulerEnv) lobby.Deliverer {
-	return func(notices []*rows.Notice, done func(failures []string)) {
-		failures := make([]string, len(notices))
+	return func(notice *rows.Notice, done func(failure string)) {
+		var failure string
 		env.Background(func() {
-			var runs sync.WaitGroup
-			for i, notice := range notices {
-				runs.Go(func() {
-					failures[i] = watchdog.RunProgram(d.home.Programs(), d.Site.Notices, d.log, noticeVariables(d.Site.Name, notice))
-				})
-			}
-			runs.Wait()
-		}, func() { done(failures) })
+			failure = watchdog.RunProgram(d.home.Programs(), d.Site.Notices, d.log, noticeVariables(d.Site.Name, notice))
+		}, func() { done(failure) })
 	}
 }
 
