@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 )
 
 // The program notes each notice as it begins. It then waits for as long as the file "stalled" is there.
@@ -98,5 +99,29 @@ func TestASiteWithNoProgramSaysThatItSendsNoNotice(t *testing.T) {
 	}
 	for _, bad := range [][]string{{"--notify", "soon"}, {"--notify", "begun"}, {"--notify-to", "ann,-oQ/tmp"}, {"--notify-to", "|id"}} {
 		sh.run(2, append([]string{"submit", script, "--dir", string(s.Folder)}, bad...)...)
+	}
+}
+
+func TestAWorkflowWhoseStartIsGivenUpBeginsNoSoonerThanItsNoticeSaid(t *testing.T) {
+	s := newSite(t)
+	blocker := s.spec(4, 4*time.Minute, "sleep 1000")
+	blocking := s.await(s.submit(blocker).Id, "its start", inState(tuttiv1.State_STATE_RUNNING)).Summary.Id
+	spec := s.spec(4, time.Minute, "true", "true")
+	spec.Notify = []string{"soon"}
+	id := s.submit(spec).Id
+	told := s.await(id, "a promise", inState(tuttiv1.State_STATE_PROMISED)).Summary.Start
+	must(s.client.Cancel(s.ctx, blocking))(t)
+	s.finish(blocking, tuttiv1.State_STATE_CANCELLED)
+	for _, newLeader := range []bool{false, true} {
+		check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash1", Reason: "for a moment"}))
+		s.await(id, "the loss of its start", inState(tuttiv1.State_STATE_WAITING))
+		if newLeader {
+			check(t, s.kill(core.ParentGroup, "leader")())
+		}
+		check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash1", Resume: true}))
+		again := s.await(id, "another start", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING }).Summary
+		if again.State != tuttiv1.State_STATE_PROMISED || again.Start < told {
+			t.Fatalf("its owner was told of %f, and it is now %v", told, again)
+		}
 	}
 }

@@ -345,11 +345,13 @@ func (x *ParentSubmission) GetStowed() int32 {
 type ParentProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lingering has the groups on which a stage-in or an epilog of that earlier attempt may still be running.
-	Lingering        []int32              `protobuf:"varint,830,rep,packed,name=lingering,proto3" json:"lingering,omitempty"`
-	LingeringAttempt uint32               `protobuf:"varint,831,opt,name=lingering_attempt,json=lingeringAttempt,proto3" json:"lingering_attempt,omitempty"`
-	Job              uint64               `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt          uint32               `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Stage            ParentProgress_Stage `protobuf:"varint,3,opt,name=stage,proto3,enum=tutti.rows.ParentProgress_Stage" json:"stage,omitempty"`
+	Lingering        []int32 `protobuf:"varint,830,rep,packed,name=lingering,proto3" json:"lingering,omitempty"`
+	LingeringAttempt uint32  `protobuf:"varint,831,opt,name=lingering_attempt,json=lingeringAttempt,proto3" json:"lingering_attempt,omitempty"`
+	// Reminded is the last start that the owner has been told is near. No later attempt begins before it.
+	Reminded int64                `protobuf:"varint,9000,opt,name=reminded,proto3" json:"reminded,omitempty"`
+	Job      uint64               `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32               `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Stage    ParentProgress_Stage `protobuf:"varint,3,opt,name=stage,proto3,enum=tutti.rows.ParentProgress_Stage" json:"stage,omitempty"`
 	// Revision and start are those of the decided holds, and rounds is how many
 	// rounds of quotes it took to agree on them.
 	Revision uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -454,6 +456,13 @@ func (x *ParentProgress) GetLingering() []int32 {
 func (x *ParentProgress) GetLingeringAttempt() uint32 {
 	if x != nil {
 		return x.LingeringAttempt
+	}
+	return 0
+}
+
+func (x *ParentProgress) GetReminded() int64 {
+	if x != nil {
+		return x.Reminded
 	}
 	return 0
 }
@@ -1452,10 +1461,11 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xbf\f\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xdc\f\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
-	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x10\n" +
+	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x1b\n" +
+	"\breminded\x18\xa8F \x01(\x03R\breminded\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
 	"\x05stage\x18\x03 \x01(\x0e2 .tutti.rows.ParentProgress.StageR\x05stage\x12\x1a\n" +

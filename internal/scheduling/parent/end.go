@@ -78,6 +78,7 @@ func (r *runner) restart(w *workflow, why string) {
 		Job: w.id, Attempt: lobby.NextAttempt(w.row.Ticket, w.row.Attempt), FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
+		Reminded: w.row.Reminded,
 	}
 	r.noteLingering(w)
 	w.phase, w.offered, w.rounds = due, 0, 0

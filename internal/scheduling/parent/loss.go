@@ -107,9 +107,9 @@ func (g *registry) fenceOf(job uint64) (nodes string, until core.Time) {
 	return nodes, until
 }
 
-// applyFence has w's parts begin no sooner than its fence, and reports whether that changes them.
+// applyFence has w's parts begin no sooner than its fence or its last reminder, and reports whether that changes them.
 func (r *runner) applyFence(w *workflow) (changed bool) {
-	begin := max(core.TimeOf(w.spec.Begin), w.tenancy.first)
+	begin := max(core.TimeOf(w.spec.Begin), w.tenancy.first, core.Time(w.row.Reminded))
 	_, fence := r.fenceOf(w.id)
 	if fence != 0 {
 		begin = max(begin, fence.Add(core.ArmAhead))

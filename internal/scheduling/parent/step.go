@@ -104,6 +104,7 @@ func (p *Parent) step(w *workflow) {
 	}
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
+		p.running.keepToReminder(w)
 		p.agreeing.retryIfMissed(w)
 		if why := p.agreeing.lapsed(w); why != "" {
 			p.running.failBooking(w, why)
