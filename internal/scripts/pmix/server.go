@@ -133,7 +133,11 @@ func libraryOf(task int) string {
 		}
 		maps, _ := process.ProcMaps() // One that has ended has none.
 		for _, m := range maps {
-			if strings.HasPrefix(filepath.Base(m.Pathname), systemLibrary) && !strings.HasSuffix(m.Pathname, "(deleted)") {
+			if !strings.HasPrefix(filepath.Base(m.Pathname), systemLibrary) {
+				continue
+			}
+			// It may have been deleted, or be only in the task's container.
+			if _, err := os.Stat(m.Pathname); err == nil {
 				return m.Pathname
 			}
 		}
