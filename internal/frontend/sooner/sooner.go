@@ -154,8 +154,17 @@ func (s Search) smaller(ctx context.Context, i int) (*Suggestion, error) {
 	if plan == nil {
 		return nil, err
 	}
-	change := fmt.Sprintf("%s of %s, not %d%s", units.Count(int(nodes), "node"), piece.Cluster, piece.Nodes, s.inPiece(i))
+	change := fmt.Sprintf("%s of %s, not %d%s", units.Count(int(nodes), "node"), piece.Cluster, piece.Nodes, fewerTasks(piece, nodes)+s.inPiece(i))
 	return &Suggestion{Change: change, Piece: &i, Nodes: int32(nodes), Plan: plan, size: 1 - float64(nodes)/float64(piece.Nodes)}, err
+}
+
+// fewerTasks says what is left of a piece's tasks on fewer nodes. The plan was for nodes that each take no more than before.
+func fewerTasks(piece *tuttiv1.Piece, nodes int64) string {
+	all, before := int64(piece.Tasks), int64(piece.Nodes)
+	if left := (all + before - 1) / before * nodes; left < all {
+		return fmt.Sprintf(", with only %d of its %d tasks", left, all)
+	}
+	return ""
 }
 
 func (s Search) elsewhere(ctx context.Context, i int, cluster string) (*Suggestion, error) {

@@ -54,3 +54,17 @@ func TestTheSmallestChangesThatHelpComeFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestFewerNodesAreSaidToTakeFewerTasks(t *testing.T) {
+	for tasks, want := range map[int32]string{
+		400: "90 nodes of ash, not 100, with only 360 of its 400 tasks, for piece 0",
+		150: "90 nodes of ash, not 100, for piece 0",
+	} {
+		spec := &tuttiv1.JobSpec{Limit: 6 * hour, Pieces: []*tuttiv1.Piece{{Cluster: "ash", Nodes: 100, Tasks: tasks}, {Cluster: "birch", Nodes: 1}}}
+		asIs, _ := plan(t.Context(), spec)
+		found, err := Search{Spec: spec, AsIs: asIs, Now: now, Plan: plan}.Run(t.Context())
+		if err != nil || len(found) != 1 || found[0].Change != want {
+			t.Errorf("got %v and %v, want %q", found, err, want)
+		}
+	}
+}
