@@ -3537,6 +3537,8 @@ type ShareState struct {
 	ExitIgnored bool `protobuf:"varint,7400,opt,name=exit_ignored,json=exitIgnored,proto3" json:"exit_ignored,omitempty"`
 	// CutFrom lists the other pieces whose machines it could reach as its script started, and not as that failed.
 	CutFrom []int32 `protobuf:"varint,1100,rep,packed,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`
+	// Undelivered lists the pieces at other sites that may lack some of what a script that has completed wrote to them.
+	Undelivered []int32 `protobuf:"varint,8900,rep,packed,name=undelivered,proto3" json:"undelivered,omitempty"`
 	// Downed says that it was stopped by `tutti down`, and not by its machine's service manager.
 	Downed bool `protobuf:"varint,101,opt,name=downed,proto3" json:"downed,omitempty"`
 	// Shed lists the simulated nodes that failed while the rest of it ran on.
@@ -3846,6 +3848,13 @@ func (x *ShareState) GetExitIgnored() bool {
 func (x *ShareState) GetCutFrom() []int32 {
 	if x != nil {
 		return x.CutFrom
+	}
+	return nil
+}
+
+func (x *ShareState) GetUndelivered() []int32 {
+	if x != nil {
+		return x.Undelivered
 	}
 	return nil
 }
@@ -4381,7 +4390,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xd4\v\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xf7\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4422,7 +4431,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\binferred\x18c \x01(\bR\binferred\x12\x1c\n" +
 	"\tunreached\x18d \x01(\bR\tunreached\x12\"\n" +
 	"\fexit_ignored\x18\xe89 \x01(\bR\vexitIgnored\x12\x1a\n" +
-	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12\x16\n" +
+	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12!\n" +
+	"\vundelivered\x18\xc4E \x03(\x05R\vundelivered\x12\x16\n" +
 	"\x06downed\x18e \x01(\bR\x06downed\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +

@@ -3681,7 +3681,9 @@ type Cues struct {
 	// Finish stops pieces that no other needs any more, with OUTCOME_COMPLETED. One that is being stopped already gets its SIGTERM.
 	Finish []int32 `protobuf:"varint,4,rep,packed,name=finish,proto3" json:"finish,omitempty"`
 	// Cancel stops pieces, with OUTCOME_CANCELLED.
-	Cancel        []int32 `protobuf:"varint,5,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel []int32 `protobuf:"varint,5,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`
+	// Leave has pieces that have completed wait no more for their last bytes to cross.
+	Leave         []int32 `protobuf:"varint,6,rep,packed,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3747,6 +3749,13 @@ func (x *Cues) GetFinish() []int32 {
 func (x *Cues) GetCancel() []int32 {
 	if x != nil {
 		return x.Cancel
+	}
+	return nil
+}
+
+func (x *Cues) GetLeave() []int32 {
+	if x != nil {
+		return x.Leave
 	}
 	return nil
 }
@@ -5766,13 +5775,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
 	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x121\n" +
-	"\tof_pieces\x18\xc8\x01 \x03(\v2\x13.tutti.wire.SignalsR\bofPieces\"x\n" +
+	"\tof_pieces\x18\xc8\x01 \x03(\v2\x13.tutti.wire.SignalsR\bofPieces\"\x8e\x01\n" +
 	"\x04Cues\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05begin\x18\x03 \x03(\x05R\x05begin\x12\x16\n" +
 	"\x06finish\x18\x04 \x03(\x05R\x06finish\x12\x16\n" +
-	"\x06cancel\x18\x05 \x03(\x05R\x06cancel\"\xff\x01\n" +
+	"\x06cancel\x18\x05 \x03(\x05R\x06cancel\x12\x14\n" +
+	"\x05leave\x18\x06 \x03(\x05R\x05leave\"\xff\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +

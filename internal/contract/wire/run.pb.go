@@ -979,9 +979,10 @@ type RunStatus struct {
 	// HeldUp and whole_pieces are as in the state of the share with the script.
 	HeldUp      int64   `protobuf:"varint,92,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	WholePieces []int32 `protobuf:"varint,93,rep,packed,name=whole_pieces,json=wholePieces,proto3" json:"whole_pieces,omitempty"`
-	// So is cut_from.
-	CutFrom  []int32 `protobuf:"varint,1100,rep,packed,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`
-	ExitCode int32   `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// So are cut_from and undelivered.
+	CutFrom     []int32 `protobuf:"varint,1100,rep,packed,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`
+	Undelivered []int32 `protobuf:"varint,8900,rep,packed,name=undelivered,proto3" json:"undelivered,omitempty"`
+	ExitCode    int32   `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Ended is set once nothing of the run is left on any node but the unheard ones.
 	Ended  int64  `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	Output string `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
@@ -1164,6 +1165,13 @@ func (x *RunStatus) GetWholePieces() []int32 {
 func (x *RunStatus) GetCutFrom() []int32 {
 	if x != nil {
 		return x.CutFrom
+	}
+	return nil
+}
+
+func (x *RunStatus) GetUndelivered() []int32 {
+	if x != nil {
+		return x.Undelivered
 	}
 	return nil
 }
@@ -1760,7 +1768,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xc7\v\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xea\v\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1772,7 +1780,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\breleased\x18[ \x01(\bR\breleased\x12\x17\n" +
 	"\aheld_up\x18\\ \x01(\x03R\x06heldUp\x12!\n" +
 	"\fwhole_pieces\x18] \x03(\x05R\vwholePieces\x12\x1a\n" +
-	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12\x1b\n" +
+	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12!\n" +
+	"\vundelivered\x18\xc4E \x03(\x05R\vundelivered\x12\x1b\n" +
 	"\texit_code\x18\a \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05ended\x18\b \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +

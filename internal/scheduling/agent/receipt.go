@@ -3,6 +3,7 @@ package agent
 import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // FolderOf returns no more of a script than names its working folder.
@@ -21,7 +22,7 @@ func Receipted(end *wire.ShareState) *wire.ShareState {
 	return &wire.ShareState{
 		Share: end.Share, Phase: wire.ShareState_PHASE_RUNNING, Outcome: wire.Outcome_OUTCOME_COMPLETED, Ran: true,
 		Started: end.Started, Stopped: end.Stopped, HeldUp: end.HeldUp, Told: end.Told,
-		Whole: end.Whole, WholePieces: end.WholePieces, Wish: min(max(end.Wish, 0), wire.Wish_WISH_REQUEUE_HELD),
+		Whole: end.Whole, WholePieces: end.WholePieces, Undelivered: end.Undelivered[:min(len(end.Undelivered), jobspec.MaxPieces)], Wish: min(max(end.Wish, 0), wire.Wish_WISH_REQUEUE_HELD),
 	}
 }
 

@@ -95,6 +95,7 @@ type account interface {
 func (p *piece) noteEnd(a account, offset time.Duration) {
 	share, findings := a.GetShare(), a.GetFindings()
 	p.row.Status.Wish = max(p.row.Status.Wish, min(share.GetWish(), wire.Wish_WISH_REQUEUE_HELD))
+	p.noteUndelivered(share)
 	if share.GetPhase() != wire.ShareState_PHASE_ENDED || p.row.Ending != nil {
 		return
 	}

@@ -16,6 +16,9 @@ func (b *book) Cues(m *wire.Cues) {
 		return
 	}
 	for _, p := range h.pieces {
+		if slices.Contains(m.Leave, p.row.Status.Piece) && !p.leaves() {
+			h.leaving = append(h.leaving, p)
+		}
 		p.unneeded = p.unneeded || jobspec.Dismissal(m, p.row.Status.Piece) != wire.Outcome_OUTCOME_UNSPECIFIED
 		if status := p.row.Status; cmp.Or(status.Outcome, p.kill()) == wire.Outcome_OUTCOME_UNSPECIFIED {
 			status.Dismissed = jobspec.Dismissal(m, status.Piece)

@@ -49,6 +49,8 @@ type hold struct {
 	lease   int64
 	signals *wire.SignalPart
 	places  []*wire.Place
+	// leaving has the pieces whose last bytes are waited for no more. Each session repeats that.
+	leaving []*piece
 	// evictsFor is the revision for which the parent has let it preempt. Each session repeats that too.
 	evictsFor uint32
 	// fallback is that of the last commit, until the parent settles it.

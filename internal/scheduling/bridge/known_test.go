@@ -42,15 +42,3 @@ func TestAHoldKeepsItsStartThoughSlurmKeepsItsOnlyNodesCompleting(t *testing.T) 
 	r.until(690)
 	knownbug.Expect(t, "E75", r.lostStart())
 }
-
-func TestAPilotOutlastsAnOutageThatKeepsItsLastBytesBack(t *testing.T) {
-	f := started(t)
-	f.endScript(wire.Outcome_OUTCOME_COMPLETED, 0)
-	p := f.book.find(1000, 1).pieces[0]
-	f.call.Delivering, f.slurm.job(f.pilot).End = true, p.lastEnd()
-	var wrong error
-	if f.pass(180); p.delivering() && f.slurm.job(f.pilot).End < f.env.Time {
-		wrong = errors.New("Slurm is to end the job that has the only copy") //nolint:staticcheck // It is a name.
-	}
-	knownbug.Expect(t, "F112", wrong)
-}

@@ -34,7 +34,7 @@ func (b *book) stepGoing(h *hold) {
 // delivering reports whether a piece that has completed needs its pilot for a while, to get its last bytes to another site.
 func (p *piece) delivering() bool {
 	may := p.latest.GetDelivering() || p.latest == nil && len(p.hold.row.Meeting.GetSites()) > 0
-	return may && p.row.Ending.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.row.Status.Ended == 0 && p.kill() == 0 &&
+	return may && p.row.Ending.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.row.Status.Ended == 0 && p.kill() == 0 && !p.leaves() &&
 		!p.gone() && p.silence() < p.hold.site.Policy.NodeTimeout
 }
 

@@ -76,7 +76,7 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version3 = "fe4b44c9cc959483"
+	const version3 = "10efc6ffe71e4fc7"
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version3 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}

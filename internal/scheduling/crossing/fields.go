@@ -38,7 +38,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Hail":         `job word from to again`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
 	"tutti.wire.SignalPart":   `job:job attempt signals of_pieces`,
-	"tutti.wire.Cues":         `job:job attempt begin finish cancel`,
+	"tutti.wire.Cues":         `job:job attempt begin finish cancel leave`,
 	"tutti.wire.Places":       `job:job attempt places`,
 	"tutti.wire.Place":        `piece version nodes lead port awaits`,
 	"tutti.wire.Readiness":    `limit:span after:span`,
@@ -68,7 +68,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job
-		whole_pieces:stays cut_from lasted:stays cpus:stays if_alive:stays changes idle:stays`,
+		whole_pieces:stays cut_from undelivered lasted:stays cpus:stays if_alive:stays changes idle:stays`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time waits_again waited_from:time waited_until:time`,
 	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,
 	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays portions:stays node_seconds:stays`,

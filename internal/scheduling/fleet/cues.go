@@ -16,6 +16,9 @@ func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 	case r == nil || !r.Going:
 		return
 	case r.decided():
+		if slices.Contains(cues.Leave, id.Piece) {
+			f.stopDelivery(r)
+		}
 		if outcome != wire.Outcome_OUTCOME_UNSPECIFIED && r.defersSigterm() {
 			r.unneeded = true
 			f.forShares(r, urgent, f.sendStop)
@@ -48,6 +51,9 @@ func (r *Run) defersSigterm() bool {
 func (f *Fleet) sendStop(s *share) {
 	if !s.row.Kept {
 		order := &wire.KillShare{Share: s.row.Id, Outcome: s.run.killedAs(), Deferred: s.run.defersSigterm() && !s.hasLeft()}
+		if s.run.leaves && s.row.Lead {
+			order.Outcome = wire.Outcome_OUTCOME_CANCELLED // It changes no outcome that a script has.
+		}
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 	}
 }

@@ -243,6 +243,7 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 		f.save(s.run)
 	}
 	f.hearLaunch(s.run, state)
+	f.hearUndelivered(s, state)
 	switch {
 	case s.mayOutlive(state):
 		if !state.Ran {

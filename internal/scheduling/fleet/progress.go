@@ -39,6 +39,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.hearEndpoint(s, state.Endpoint)
 	}
 	f.hearLaunch(r, state)
+	f.hearUndelivered(s, state)
 	f.hearReadiness(s, state)
 	f.hearLimit(s, state)
 	switch {

@@ -105,7 +105,7 @@ func TestAScriptsWaitForItsTunnelsIsFreeThoughItsAgentRestarts(t *testing.T) {
 		w := newWorld(t, newCluster(1, 1, 1))
 		actors := withActors(w)
 		plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
-		w.fleet.Run(job1).row.Task.Feeds, actors[0].grace = true, time.Hour
+		w.fleet.Run(job1).row.Task.Abroad, actors[0].grace = true, time.Hour
 		w.pass(30 * time.Second)
 		actors[0].tell(func(*wire.ShareState) {}) // It is still in touch.
 		w.pass(time.Second)

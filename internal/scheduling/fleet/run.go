@@ -86,6 +86,8 @@ type Run struct {
 	cancelled []int32
 	// unneeded is set once the pieces that are stopped before it have ended. The parent repeats that too.
 	unneeded bool
+	// leaves is set once its completed script's bytes are waited for no more. The parent repeats that as well.
+	leaves bool
 }
 
 // FalseStarts is its job's count as the attempt began.
@@ -93,11 +95,6 @@ func (r *Run) FalseStarts() uint32 { return r.row.Task.FalseStarts }
 
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
 func (r *Run) decided() bool { return r.row.Stop != nil }
-
-// delivers reports whether the run's script has completed, and its end may be waiting for its tunnels.
-func (r *Run) delivers() bool {
-	return r.row.Task.GetFeeds() && r.Status.Outcome == wire.Outcome_OUTCOME_COMPLETED
-}
 
 // size counts the shares and bundles that are left.
 func (r *Run) size() int { return len(r.shares) + len(r.bundles) }
@@ -212,8 +209,8 @@ func (f *Fleet) Extend(id RunID, lease time.Duration) {
 // being alone, if it turns out that none of it had started.
 func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
 	r := f.runs[id]
-	if r != nil && r.delivers() && r.lead != nil {
-		f.sendKill(r.lead.agent, r.lead.row.Id, outcome)
+	if r != nil && outcome != wire.Outcome_OUTCOME_COMPLETED {
+		f.stopDelivery(r)
 	}
 	if r == nil || r.decided() {
 		return

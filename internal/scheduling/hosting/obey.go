@@ -274,7 +274,7 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 		}
 		return m.OfPieces != nil && len(m.OfPieces) <= jobspec.MaxPieces || soundSignals(m.Signals)
 	case *wire.Cues:
-		return max(len(m.Begin), len(m.Finish), len(m.Cancel)) <= jobspec.MaxPieces
+		return max(len(m.Begin), len(m.Finish), len(m.Cancel), len(m.Leave)) <= jobspec.MaxPieces
 	case *wire.Places:
 		return len(m.Places) <= jobspec.MaxPieces && !slices.ContainsFunc(m.Places, badPlace)
 	case *wire.Release:

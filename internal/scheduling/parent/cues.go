@@ -45,12 +45,12 @@ func (r *runner) sendCues(w *workflow, runs []*wire.RunStatus) {
 }
 
 // A cued has a bit for each piece that has had each kind of cue.
-type cued [3]uint64
+type cued [4]uint64
 
 // add reports whether some of the cues are new.
 func (c *cued) add(cues *wire.Cues) bool {
 	before := *c
-	for kind, pieces := range [...][]int32{cues.Begin, cues.Finish, cues.Cancel} {
+	for kind, pieces := range [...][]int32{cues.Begin, cues.Finish, cues.Cancel, cues.Leave} {
 		for _, piece := range pieces {
 			c[kind] |= 1 << piece
 		}
@@ -132,13 +132,14 @@ func (p *Parent) cancel(call *core.Call, request *tuttiv1.CancelRequest) error {
 			return err
 		}
 		switch runs := w.runs(); {
-		case runs[piece].GetOutcome() != wire.Outcome_OUTCOME_UNSPECIFIED:
+		case runs[piece].GetOutcome() != wire.Outcome_OUTCOME_UNSPECIFIED && !delivers(runs[piece]):
 		case p.running.isLastWork(w, runs, piece):
 			return p.lobby.Cancel(call, request, p.summaryOf)
 		default:
 			w.row.Cancelled = append(w.row.Cancelled, *request.Piece)
 			p.note(w, 0, "%s cancelled %s", call.User, jobspec.PieceLabel(w.spec.Pieces, piece))
 			p.running.sendCues(w, runs)
+			p.running.letSendersLeave(w, runs)
 		}
 	}
 	p.env.Reply(call, &tuttiv1.CancelResponse{Job: p.summaryOf(w.id)}, nil)
@@ -155,10 +156,6 @@ func (p *Parent) mayCancelPiece(w *workflow, piece int) error {
 	}
 	if err := p.checkReach(w.id); err != nil {
 		return err
-	}
-	if run := runs[piece]; run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && !hasEnded(run) && p.running.task(w, piece).Abroad {
-		return connect.Errorf(connect.CodeFailedPrecondition,
-			"%s has completed, so it was not cancelled; if its last bytes wait for a service at another site, cancel that service or the whole job", label)
 	}
 	waitsNoMore := func(i int) bool { return w.isCancelled(i) || runs[i] != nil && !runs[i].Waiting }
 	if needing := slices.DeleteFunc(jobspec.NeededBy(w.spec.Pieces, piece), waitsNoMore); len(needing) > 0 && !wasReady(runs[piece]) {

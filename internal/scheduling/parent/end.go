@@ -127,7 +127,7 @@ func (r *runner) stepStopping(w *workflow) {
 	case w.recalled():
 		r.requeue(w, v)
 	case !bad:
-		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
+		r.complete(w)
 	case !v.lost():
 		if v.outcome == wire.Outcome_OUTCOME_FAILED && v.run.Detail == "" { // Its tasks or its partner may have died elsewhere.
 			v.run = proto.CloneOf(v.run)

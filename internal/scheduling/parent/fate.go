@@ -74,7 +74,8 @@ func (r *runner) followVerdict(w *workflow) jobspec.Fate {
 	loss := r.lossOf(w.id, v.Attempt)
 	switch cause, bad := r.judgeLoss(w, loss); {
 	case !bad:
-		r.finishAs(w, loss, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+		state, reason := w.weighLastBytes(loss.Runs, jobspec.HeardLate)
+		r.finishAs(w, loss, state, reason, 0)
 	case v.Fate == jobspec.Fails:
 		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, v.Why, cause.run.GetExitCode())
 	default:

@@ -116,7 +116,7 @@ func (p *Parent) describeLost(id uint64, found []*oldAttempt) *tuttiv1.Job {
 	}
 	state, why := tuttiv1.State_STATE_FAILED, ", and it was stopped: submit it again"
 	switch completed := func(run *wire.RunStatus) bool { return jobspec.CameToItsEnd(run) && jobspec.ExitedWithZero(run) }; {
-	case isWhole(found) && every(runs, completed):
+	case isWhole(found) && every(runs, completed) && !slices.ContainsFunc(runs, owesBytes):
 		state, why = tuttiv1.State_STATE_COMPLETED, ""
 	case slices.ContainsFunc(runs, jobspec.ExitedWithZero):
 		why = ", and a piece had exited with 0: it may have completed"

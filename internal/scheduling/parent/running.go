@@ -33,7 +33,7 @@ func (r *runner) stepRunning(w *workflow) {
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):
 		r.stop(w, v)
 	case w.every((*part).ended):
-		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
+		r.complete(w)
 	case w.preemptedPiece() >= 0:
 		r.stop(w, verdict{piece: w.preemptedPiece(), run: runs[w.preemptedPiece()], outcome: wire.Outcome_OUTCOME_PREEMPTED})
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
@@ -45,6 +45,7 @@ func (r *runner) stepRunning(w *workflow) {
 		r.passOnStart(w, runs)
 		r.sendPlaces(w, runs)
 		r.sendCues(w, runs)
+		r.letSendersLeave(w, runs)
 		r.sendRoom(w)
 		r.extendLeases(w, runs)
 	}

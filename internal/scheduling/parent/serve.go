@@ -118,6 +118,9 @@ func (p *Parent) summaryOf(id uint64) *tuttiv1.Summary {
 func (p *Parent) obstacle(w *workflow) string {
 	if w.row.Stage == rows.ParentProgress_STAGE_STARTED {
 		for piece, run := range w.runs() {
+			if delivers(run) {
+				return fmt.Sprintf("%s has ended, but its last bytes have yet to reach piece %s", jobspec.PieceLabel(w.spec.Pieces, piece), w.list(w.readersOf(run)))
+			}
 			if run.GetOutcome() != 0 && run.GetEnded() == 0 {
 				return fmt.Sprintf("%s has ended, but %s has not heard from all of its nodes", jobspec.PieceLabel(w.spec.Pieces, piece), w.spec.Pieces[piece].Cluster)
 			}

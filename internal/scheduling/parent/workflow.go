@@ -115,6 +115,8 @@ type partState struct {
 	// toldPlaces is the revision of the last places.
 	toldPlaces uint32
 	cued       cued
+	// unreadSince is since when each of its pieces that has completed has had no reader left to wait for.
+	unreadSince map[int]core.Time
 	// toldStart and toldEnd are set once it has been told when its hetjob's script started and ended.
 	toldStart, toldEnd bool
 	// toldDoubt is what it was last told of its partners.
