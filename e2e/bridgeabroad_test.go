@@ -105,3 +105,14 @@ func TestBridgeKeepsAPilotUntilItsScriptsBytesHaveCrossed(t *testing.T) {
 	sendsAndEnds(t, home, coast)
 	s.nothingLeft()
 }
+
+func TestBridgeSaysThatAPilotsLimitCameBeforeItsLastBytesHadCrossed(t *testing.T) {
+	home, coast, s := newBridgedHost(t)
+	spec := home.across(coast, "exec sleep 600", "#!/bin/bash\necho hi > /dev/tcp/$TUTTI_HOST_STORE/$TUTTI_PORT_STORE; echo $SLURM_JOB_ID > slurms")
+	spec.Limit, spec.Pieces[0].Name, spec.Pieces[0].Service = 600, "store", true
+	id := home.submit(spec).Id
+	home.awaitLastBytes(id)
+	s.slurm(ash, "scontrol", "update", "job="+coast.read("slurms"), "EndTime=now+1")
+	home.sh.shows(home.finish(id, tuttiv1.State_STATE_FAILED).Summary.Reason, "the last bytes of piece 1 may not have reached piece store")
+	s.nothingLeft()
+}

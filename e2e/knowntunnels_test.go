@@ -50,22 +50,10 @@ func stalledFeed(t *testing.T) (home, coast *facility, id uint64) {
 	return home, coast, id
 }
 
-func TestKnownACallToAFarPieceThatHasCompletedPutsOffTheCallersEnd(t *testing.T) {
-	home, id := callingTheEnded(t)
-	home.expectDelay("T33-2", id, "the model keeps its node")
-}
-
 func TestKnownAnUrgentJobWaitsForACompletedPiecesBytes(t *testing.T) {
 	home, _, _ := stalledFeed(t)
 	time.Sleep(time.Second) // Word of the model's exit comes first.
 	urgent := home.spec(1, time.Minute, "true")
 	urgent.Urgent, urgent.Account = true, "beamline"
 	home.expectDelay("T33-3", home.submit(urgent).Id, "the urgent job has not run")
-}
-
-func TestKnownACompletedPieceKeepsItsNodesForAServiceThatHasEnded(t *testing.T) {
-	home, coast, id := stalledFeed(t)
-	coast.touch("leave")
-	home.await(id, "the service's end", farPieceHasEnded)
-	home.expectDelay("T31-1", id, "the model keeps its nodes")
 }

@@ -256,12 +256,17 @@ func TestAFarServicesEndEndsTheWaitForItToListen(t *testing.T) {
 	home.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestASenderThatWaitsForAFarServiceIsFreedOnlyByThatOnesCancel(t *testing.T) {
-	home, _, id := feedingTheDeaf(t, 1)
-	home.await(id, "the model's exit", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "has ended") })
-	home.sh.shows(home.run(1, "cancel", fmt.Sprint(id, "+0")), "has completed, so it was not cancelled")
-	home.run(0, "cancel", fmt.Sprint(id, "+store"))
-	home.finish(id, tuttiv1.State_STATE_COMPLETED)
+func TestASenderThatWaitsForAFarServiceIsFreedByEitherOnesCancel(t *testing.T) {
+	t.Parallel()
+	for piece, want := range map[string]tuttiv1.State{"0": tuttiv1.State_STATE_CANCELLED, "store": tuttiv1.State_STATE_COMPLETED} {
+		t.Run(piece, func(t *testing.T) {
+			home, _, id := feedingTheDeaf(t, 1)
+			home.awaitLastBytes(id)
+			home.run(0, "cancel", fmt.Sprint(id, "+", piece))
+			home.finish(id, want)
+			home.finish(home.submit(home.spec(int32(len(home.Config.Clusters[0].Nodes)), time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
+		})
+	}
 }
 
 // The model exits at once, so its lease is 40 s at most.

@@ -182,11 +182,13 @@ func (f *flight) Random() uint64 {
 
 func (f *flight) Call(call *wire.PilotCall) {
 	f.incarnation, f.ended = call.Incarnation, call.Share.GetPhase() == wire.ShareState_PHASE_ENDED
-	call.Delivering = f.isDelivering(call.Share)
+	call.Share = f.withUndelivered(call.Share)
+	call.Delivering = f.Now() < f.deliversUntil
 	f.phone.call(call)
 }
 
 func (f *flight) File(receipt *wire.PilotReceipt) {
+	receipt.Share = f.withUndelivered(receipt.Share)
 	f.leaveInFolder(receipt)
 	go func() {
 		result := fileReceipt(f.ticket, receipt)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
@@ -33,9 +35,13 @@ func (f *flight) deliverLastWords() {
 	}
 }
 
-// isDelivering reports whether a script that has completed still has bytes in its tunnels. Its bridge then leaves it its job.
-func (f *flight) isDelivering(state *wire.ShareState) bool {
-	if f.deliversUntil == 0 && tunnel.Completed(state) && f.scripts != nil && len(f.scripts.order.GetSetting().GetMeeting().GetSites()) > 0 {
+// withUndelivered adds to the state of a script that has completed what its tunnels still have.
+// The first time, it begins their last delivery, for which the bridge leaves the pilot its job.
+func (f *flight) withUndelivered(state *wire.ShareState) *wire.ShareState {
+	if !tunnel.Completed(state) || f.scripts == nil || len(f.scripts.order.GetSetting().GetMeeting().GetSites()) == 0 {
+		return state
+	}
+	if f.deliversUntil == 0 {
 		f.deliversUntil = core.Never // Slurm ends the job at its limit.
 		drained := f.scripts.DrainTunnels()
 		go func() {
@@ -43,7 +49,9 @@ func (f *flight) isDelivering(state *wire.ShareState) bool {
 			f.post(f.stopDelivering)
 		}()
 	}
-	return f.Now() < f.deliversUntil
+	state = proto.CloneOf(state)
+	state.Undelivered = f.scripts.Undelivered(f.scripts.order.Share)
+	return state
 }
 
 func (f *flight) stopDelivering() {

@@ -9,13 +9,12 @@ import (
 	"net"
 	"time"
 
-	"github.com/libp2p/go-yamux/v5"
-
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 )
 
-// earliness is how long a connection waits for the script to listen. Its caller, which was let in at once, will not try again by itself.
+// earliness is how long a caller waits for the script to listen, and a far piece that has ended for it to read.
+// A caller is let in at once, so it will not try again by itself.
 const earliness = 10 * time.Minute
 
 // nobody is the caller in a roll call.
@@ -43,7 +42,7 @@ func Answer(e *End, visit *wire.Visit, boards Boards) {
 		if conn, err := tether.Lasting(ctx, ways, ways); err == nil {
 			_, _ = conn.Write([]byte{1}) // The session fails too.
 			go e.awaitDeparture(ctx, visit.Hail.From, conn, func() { e.dismiss(visit) })
-			e.serve(e.watchSession(ctx, visit.Hail.From, e.newSession(conn, func() { e.dismiss(visit) }, false)))
+			e.serve(visit.Hail.From, e.watchSession(ctx, visit.Hail.From, e.newSession(conn, func() { e.dismiss(visit) }, false)))
 		}
 	case e == nil && visit.Hail.Again && visit.Hail.From != nobody:
 		// The end of a script that is forgotten may still be delivering, and any answer would close its tunnel.
@@ -104,37 +103,44 @@ func (e *End) dismiss(visit *wire.Visit) {
 	}
 }
 
-func (e *End) serve(s *session) {
+func (e *End) serve(far int32, s *session) {
 	defer s.Close()
-	defer s.handover.owe()() // A stream may be accepted, and not yet counted.
-	for stream, err := s.accept(); err == nil; stream, err = s.accept() {
+	for c, err := s.accept(); err == nil; c, err = s.accept() {
 		if e.places.TryAcquire(1) {
-			received, free := e.receive(s, stream)
-			go e.deliver(s, stream, received, free)
+			go e.deliver(far, c)
 		} else {
-			_ = stream.Reset() // It fails only if the session has.
+			c.refuse()
 		}
 	}
 }
 
-func (e *End) deliver(s *session, stream *yamux.Stream, received io.Reader, free func()) {
+func (e *End) deliver(far int32, c *connection) {
 	defer e.places.Release(1)
-	ctx, cancel := context.WithTimeout(e.running, earliness)
-	defer cancel()
+	received, free := e.receive(c.session, c.stream)
 	defer free()
 	arrived := bufio.NewReader(received)
-	// A caller that has sent all and gone is still heard. A stream that was cut short has nothing to read.
+	// A caller that has sent all and gone cannot be told of a failure, so it is heard however late that is.
+	leftBytes := func() bool {
+		if c.lastByte.Err() == nil {
+			return false
+		}
+		_, err := arrived.Peek(1)
+		return err == nil
+	}
+	// A stream that was cut short has nothing to read.
 	broken := func() bool {
 		_, err := arrived.Peek(1)
 		return err != nil && err != io.EOF // A reset may wrap the tether's own.
 	}
 	for since := time.Now(); ; {
-		if conn, err := e.dial(ctx); err == nil {
-			e.join(conn.(*net.TCPConn), stream, arrived)
+		ctx, cancel := context.WithTimeout(e.running, e.patience)
+		conn, err := e.dial(ctx)
+		if cancel(); err == nil {
+			e.join(c, e.debts.add(far, conn.(*net.TCPConn)), arrived)
 			return
 		}
-		if s.IsClosed() && broken() || !rest(ctx, since) {
-			_ = stream.Reset() // It fails only if the session has.
+		if c.session.IsClosed() && broken() || time.Since(since) > e.patience && !leftBytes() || !rest(e.running, since) {
+			c.refuse()
 			return
 		}
 	}

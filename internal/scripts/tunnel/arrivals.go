@@ -12,25 +12,6 @@ import (
 // mostKept bounds what one piece keeps for its script of the bytes of far ones that have ended.
 const mostKept = 256 << 20
 
-// exchangeEnds has each side of a session hear of the end of the other's script, as that of a stream which has no bytes.
-func (e *End) exchangeEnds(s *session, calling bool) {
-	var ended context.CancelFunc
-	s.farScript, ended = context.WithCancel(context.Background())
-	get := s.AcceptStream
-	if !calling {
-		stream, err := s.OpenStream(e.life)
-		s.line.newest.Load().settle()
-		get = func() (*yamux.Stream, error) { return stream, err }
-	}
-	go func() {
-		defer ended()
-		if stream, err := get(); err == nil {
-			defer context.AfterFunc(e.running, func() { _ = stream.CloseWrite() })() // It fails only if the session has.
-			_, _ = stream.Read(make([]byte, 1))                                      // Any answer is an end.
-		}
-	}()
-}
-
 // arrivals is what a stream brings. Once the far script has ended, the rest is taken in at once,
 // since its machine may not be there for a reader that is late.
 type arrivals struct {
@@ -44,7 +25,7 @@ func (e *End) receive(s *session, stream *yamux.Stream) (_ io.Reader, free func(
 	const chunk = 64 << 10
 	a := &arrivals{stream: stream}
 	wanted, unwant := context.WithCancel(context.Background())
-	stop := context.AfterFunc(s.farScript, func() {
+	stop := context.AfterFunc(s.notes.farScript, func() {
 		var size int64
 		for buffer, n := make([]byte, chunk), 1; n > 0 && e.keeping.Acquire(wanted, chunk) == nil; size += int64(n) {
 			n = a.keep(buffer)
@@ -53,9 +34,7 @@ func (e *End) receive(s *session, stream *yamux.Stream) (_ io.Reader, free func(
 		<-wanted.Done()
 		e.keeping.Release(size)
 	})
-	tracked, untrack := s.handover.track(stream, a)
-	return tracked, func() {
-		untrack()
+	return a, func() {
 		stop()
 		unwant()
 	}

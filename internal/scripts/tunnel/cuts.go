@@ -28,9 +28,10 @@ func (e *End) watchSession(ctx context.Context, far int32, s *session) *session 
 	return s
 }
 
-// WatchCuts keeps telling of the far pieces whose tunnels are broken, until the script ends.
+// WatchCuts keeps telling of the far pieces whose tunnels are broken, and of what is owed, until the script ends.
 func (e *End) WatchCuts(tell func(far int32)) {
 	for sleep(e.running, leastCut/2) {
+		e.debts.reviewAll()
 		for key := range e.watched.Range {
 			if w := key.(*watched); w.apart() >= leastCut {
 				tell(w.far)

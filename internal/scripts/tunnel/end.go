@@ -44,6 +44,9 @@ type End struct {
 	own string
 	// service marks a script that is stopped once the others have ended.
 	service bool
+	// patience is earliness, but for tests.
+	patience time.Duration
+	debts    *debts
 
 	// running ends with the script, and life once its last bytes have gone.
 	running, life     context.Context
@@ -64,11 +67,12 @@ type End struct {
 }
 
 // NewEnd returns one that has no ports yet.
-func NewEnd(order *wire.StartShare, boards Boards) *End {
+func NewEnd(order *wire.StartShare, boards Boards, record Record) *End {
 	task, meeting := order.Task, order.Setting.Meeting
 	e := &End{
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
-		limit: time.Duration(max(task.Limit, task.Longest)), service: task.Service,
+		limit: time.Duration(max(task.Limit, task.Longest)), service: task.Service, patience: earliness,
+		debts:  &debts{record: record, open: map[*debt]bool{}, owed: map[int32]int{}},
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth), keeping: semaphore.NewWeighted(mostKept),
 		dialling: semaphore.NewWeighted(1), visitors: map[int32]visitor{}, sessions: map[*session]bool{},
@@ -89,6 +93,13 @@ func Completed(state *wire.ShareState) bool {
 // Follow takes a state of the script's.
 func (e *End) Follow(state *wire.ShareState) { e.completed.Store(Completed(state)) }
 
+// Count follows the script's end. It returns once the record has all that is owed, and waits for no far piece.
+func (e *End) Count() {
+	e.stop()
+	e.mouths.Wait()
+	e.debts.count()
+}
+
 // Close follows the script's end. It returns once the far pieces have all that the script wrote, have ended, or have long been out of reach.
 func (e *End) Close() {
 	defer e.finish()
@@ -97,8 +108,7 @@ func (e *End) Close() {
 	} else {
 		defer time.AfterFunc(shortLinger, e.finish).Stop()
 	}
-	e.stop()
-	e.mouths.Wait()
+	e.Count()
 	if e.places.Acquire(e.life, mostConnections) != nil {
 		return
 	}
@@ -114,14 +124,14 @@ func (e *End) Close() {
 func (e *End) giveUpIfAlone() {
 	defer e.finish()
 	for heard := time.Now(); time.Since(heard) < e.limit+linger && sleep(e.life, time.Second); {
-		if e.InTouch() {
+		if e.inTouch() {
 			heard = time.Now()
 		}
 	}
 }
 
-// InTouch reports whether any tunnel is open, and not broken.
-func (e *End) InTouch() bool {
+// inTouch reports whether any tunnel is open, and not broken.
+func (e *End) inTouch() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for s := range e.sessions {

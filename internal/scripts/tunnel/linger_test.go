@@ -15,7 +15,7 @@ func TestACompletedScriptsBytesWaitForAsLongAsTheirReaderMayRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		spec := &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Cluster: "coast/petrel", Limit: 600}, {Cluster: "ash", Limit: 86400}}}
 		task := crossing.Copy(&crossing.Rules{}, jobspec.Task(spec, 0), crossing.Conversion{})
-		e := NewEnd(&wire.StartShare{Task: task, Setting: &wire.Setting{Meeting: &wire.Meeting{}}}, nil)
+		e := NewEnd(&wire.StartShare{Task: task, Setting: &wire.Setting{Meeting: &wire.Meeting{}}}, nil, &record{})
 		defer e.finish()
 		e.completed.Store(true)
 		e.places.TryAcquire(1) // A connection has yet to cross.

@@ -57,18 +57,17 @@ func (m *mouth) take(listener *net.TCPListener) {
 	if conn, err := listener.AcceptTCP(); err != nil {
 		rest(m.running, time.Now()) // The script has ended, or there are no descriptors.
 	} else if m.places.TryAcquire(1) {
-		go m.carry(conn)
+		go m.carry(m.debts.add(m.to, conn))
 	} else {
-		reset(conn)
+		m.debts.add(m.to, conn).refuse()
 	}
 }
 
 func hasCaller(listener *net.TCPListener) bool {
-	raw, err := listener.SyscallConn()
-	return err == nil && tcpInfo(raw).Unacked > 0 // For a listener, that is the length of its queue.
+	return infoOf(listener).Unacked > 0 // For a listener, that is the length of its queue.
 }
 
-func (m *mouth) carry(conn *net.TCPConn) {
+func (m *mouth) carry(d *debt) {
 	defer m.places.Release(1)
 	s, err, _ := m.opening.Do("", func() (_ any, err error) {
 		if m.session == nil || m.session.IsClosed() {
@@ -77,13 +76,13 @@ func (m *mouth) carry(conn *net.TCPConn) {
 		return m.session, err
 	})
 	if err != nil {
-		reset(conn)
-	} else if stream, err := s.(*session).OpenStream(m.life); err != nil {
-		reset(conn)
+		d.refuse()
+	} else if c, err := s.(*session).open(m.life); err != nil {
+		d.refuse()
 	} else {
-		arrived, free := m.receive(s.(*session), stream)
+		arrived, free := m.receive(c.session, c.stream)
 		defer free()
-		m.join(conn, stream, arrived)
+		m.join(c, d, arrived)
 	}
 }
 

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -27,10 +28,14 @@ const (
 // A session is one tunnel, which has the connections from one piece to another.
 type session struct {
 	*yamux.Session
-	line *line
-	// farScript ends with the script at the other end.
-	farScript context.Context
-	handover  *handover
+	line  *line
+	notes notes
+	// progress counts the times that the script has taken some of any stream.
+	progress atomic.Int64
+
+	// mu is held while a stream is opened, so that no note on it comes too soon.
+	mu          sync.Mutex
+	connections map[uint32]*connection
 }
 
 // newSession calls cut when the session ends.
@@ -40,12 +45,9 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	config.AcceptBacklog, config.MaxIncomingStreams, config.MaxStreamWindowSize = mostConnections, 2*mostConnections, widestWindow
 	config.ReadBufSize = 0 // The line decides when the next frame is read.
 	if calling {
-		begin, config.MaxIncomingStreams = yamux.Client, 1 // Nobody would read any but the one for ends.
+		begin, config.MaxIncomingStreams = yamux.Client, 1 // Nobody would read any but the one for notes.
 	}
-	s := &session{line: &line{Conn: conn}, handover: newHandover()}
-	if e.service {
-		s.line.beforeClose = func() { s.handover.await(e.running, conn.Wait) }
-	}
+	s := &session{line: &line{Conn: conn}, connections: map[uint32]*connection{}}
 	open, shut := context.WithCancel(context.Background())
 	unread := &growth{}
 	unread.waiting, unread.settle = context.WithCancel(open)
@@ -58,7 +60,7 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 		}
 		return g, nil
 	})
-	e.exchangeEnds(s, calling)
+	e.exchangeNotes(s, calling)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.sessions[s] = true
@@ -74,17 +76,59 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	return s
 }
 
-func (s *session) accept() (*yamux.Stream, error) {
+func (s *session) accept() (*connection, error) {
 	stream, err := s.AcceptStream()
-	if err == nil {
-		s.line.newest.Load().settle()
+	if err != nil {
+		return nil, err
 	}
-	return stream, err
+	defer s.line.newest.Load().settle()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.add(stream), nil
+}
+
+func (s *session) open(ctx context.Context) (*connection, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stream, err := s.OpenStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.add(stream), nil
+}
+
+func (s *session) add(stream *yamux.Stream) *connection {
+	c := &connection{session: s, stream: stream, lastByte: newNoted(s.notes.hearing), receipt: newNoted(s.notes.hearing)}
+	s.connections[stream.StreamID()] = c
+	return c
+}
+
+// remove comes once nothing more is wanted of the far end.
+func (s *session) remove(c *connection) {
+	c.lastByte.take(false)
+	c.receipt.take(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c.stream.StreamID())
+}
+
+// connection returns nil for one that has been removed.
+func (s *session) connection(id uint32) *connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.connections[id]
+}
+
+func (s *session) allConnections() []*connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.connections))
 }
 
 // leave returns once the far end has all that the session was given, or that is over. Unlike a ping,
 // this word queues behind every frame, and it is the far end that closes, when it has read that far.
 func (s *session) leave() {
+	s.notes.finish()
 	_ = s.GoAway() // It fails only if the session has.
 	<-s.CloseChan()
 	s.Close()
@@ -95,16 +139,6 @@ type line struct {
 	*tether.Conn
 	// newest belongs to the stream that came last.
 	newest atomic.Pointer[growth]
-	// beforeClose may be nil.
-	beforeClose func()
-}
-
-// Close is the answer for which a far end that is leaving waits.
-func (l *line) Close() error {
-	if l.beforeClose != nil {
-		l.beforeClose()
-	}
-	return l.Conn.Close()
 }
 
 // Read waits until every stream has been accepted or refused. Yamux drops those that still wait when their session ends.
@@ -148,96 +182,4 @@ func (*growth) ReleaseMemory(int) {}
 func (g *growth) Done() {
 	g.settle()
 	g.budget.Release(g.taken.Swap(0))
-}
-
-// join copies both ways. An end of one way is passed on as that, and a failure as a reset, so that no reader takes a part for the whole.
-func (e *End) join(conn *net.TCPConn, stream *yamux.Stream, arrived io.Reader) {
-	_ = conn.SetLinger(0) // If this process dies, that too is a reset.
-	script := &socket{conn: conn}
-	received, done := context.WithCancel(e.running)
-	defer done()
-	go func() {
-		defer done()
-		err := pump(script, arrived)
-		if _, deaf := errors.AsType[*net.OpError](err); err == nil {
-			_ = conn.CloseWrite() // Reading fails too.
-		} else if !deaf { // Otherwise what the script wrote before it left is still to be read.
-			reset(conn)
-		}
-	}()
-	if err := pump(stream, script); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
-		_ = stream.Reset() // It fails only if the session has.
-	} else {
-		_ = stream.CloseWrite() // As above.
-	}
-	if e.service {
-		// Stuck in a write that nobody is left to take, it would never read the rest, for which its sender waits.
-		go func() { _ = pump(io.Discard, conn) }() // It ends with the connection.
-	}
-	<-received.Done()
-	_ = stream.Reset()     // It does nothing to one that both sides have closed.
-	_ = conn.SetLinger(-1) // It fails if it has been reset.
-	conn.Close()
-}
-
-// A socket tells its reader of every reset. The kernel tells only the first call, and if that is a write, reads find a clean end.
-type socket struct {
-	conn *net.TCPConn
-	// writing guards wasReset.
-	writing  sync.Mutex
-	wasReset bool
-}
-
-func (s *socket) Write(data []byte) (int, error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	n, err := s.conn.Write(data)
-	s.wasReset = s.wasReset || errors.Is(err, syscall.ECONNRESET)
-	return n, err
-}
-
-func (s *socket) Read(data []byte) (int, error) {
-	n, err := s.conn.Read(data)
-	if !errors.Is(err, io.EOF) || s.connected() {
-		return n, err
-	}
-	s.writing.Lock() // No write can wait now.
-	defer s.writing.Unlock()
-	if s.wasReset {
-		err = syscall.ECONNRESET
-	}
-	return n, err
-}
-
-func (s *socket) connected() (is bool) {
-	if raw, err := s.conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // It fails only if it is closed.
-			_, err := syscall.Getpeername(int(fd))
-			is = err == nil
-		})
-	}
-	return is
-}
-
-// pump is io.Copy with a buffer that grows while reads fill it, since most connections say little.
-func pump(to io.Writer, from io.Reader) error {
-	for buffer := make([]byte, 4<<10); ; {
-		n, err := from.Read(buffer)
-		if _, err := to.Write(buffer[:n]); err != nil && n > 0 {
-			return err
-		}
-		switch {
-		case err == io.EOF: // A reset may wrap the tether's own.
-			return nil
-		case err != nil:
-			return err
-		case n == len(buffer) && n < 256<<10:
-			buffer = make([]byte, 4*n)
-		}
-	}
-}
-
-func reset(conn *net.TCPConn) {
-	_ = conn.SetLinger(0) // It fails only if it is closed.
-	conn.Close()
 }

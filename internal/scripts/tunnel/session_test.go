@@ -33,7 +33,7 @@ func newEnds(t *testing.T) (near, far *End) {
 		}()
 		e := NewEnd(&wire.StartShare{Task: &wire.Task{}, Setting: &wire.Setting{Meeting: &wire.Meeting{}}}, func(*wire.Passage) []tether.Dialer {
 			return []tether.Dialer{func(context.Context) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }}
-		})
+		}, &record{})
 		e.completed.Store(true)
 		t.Cleanup(e.finish)
 		return e
@@ -69,8 +69,12 @@ func TestAnEndClosesOnlyOnceTheFarOneHasEverything(t *testing.T) {
 	s := far.newSession(conn, func() {}, false)
 	time.Sleep(300 * time.Millisecond)
 	var streams []io.Reader
-	for stream, err := s.accept(); err == nil; stream, err = s.accept() {
-		streams = append(streams, &arrivals{stream: stream})
+	for c, err := s.accept(); err == nil; c, err = s.accept() {
+		streams = append(streams, &arrivals{stream: c.stream})
+		go func() {
+			<-c.lastByte.Done()
+			c.confirm(true)
+		}()
 	}
 	<-closed
 	if n, err := io.Copy(io.Discard, io.MultiReader(streams...)); n != connections*size || err != nil {

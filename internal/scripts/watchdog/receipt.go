@@ -56,6 +56,7 @@ func (w *watchdog) leaveReceipt() error {
 		return nil
 	}
 	w.earlyReceipt.Wait()
+	receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
 	w.folder.awaitClerk(Now().Add(clerkPatience)) // An earlier receipt says less, and must not replace this one.
 	if w.folder.write(receiptFile, receipt, false) != nil {
 		return w.leaveUncopied(receipt)
@@ -66,6 +67,7 @@ func (w *watchdog) leaveReceipt() error {
 // LeaveReceipt implements watch.Kernel. If it fails, the one that follows the end still may not.
 func (w *watchdog) LeaveReceipt(receipt *wire.Receipt) {
 	w.earlyReceipt.Go(func() {
+		receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
 		if w.folder.write(receiptFile, receipt, false) == nil {
 			_ = w.leaveCopy()
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync/atomic"
@@ -40,8 +41,6 @@ type tunnelPorter struct {
 	left  <-chan struct{}
 	done  chan struct{}
 	state *wire.ShareState
-	// inTouch is the core.Time at which it last said that a tunnel works.
-	inTouch atomic.Int64
 }
 
 func (p *tunnelPorter) Answer(visit *wire.Visit) {
@@ -58,6 +57,10 @@ func (p *tunnelPorter) Close() {
 	case p.notes <- porterNote{End: &wire.ShareState{Phase: p.state.GetPhase(), Outcome: p.state.GetOutcome(), Killed: p.state.GetKilled()}}:
 	case <-p.left:
 	}
+	select {
+	case <-p.done:
+	case <-p.left:
+	}
 }
 
 // keep sees to it that the script has a porter until its end. Ports is nil for an adopted script, which should have one.
@@ -71,8 +74,10 @@ func (p *tunnelPorter) keep(ports farPorts) {
 	}()
 	for ; ; ports = nil {
 		conn, err := step.DialPorter(p.load.Mark)
-		if err != nil {
+		// One that came after the script's end would know nothing of its last connections.
+		if err != nil && (ports != nil || p.load.Folder.report(p.order.Share).State.Phase != wire.ShareState_PHASE_ENDED) {
 			if ports == nil {
+				debtRecord{p.load.Folder}.writeOff()
 				_, ports = withFarPorts(p.order)
 			}
 			conn, err = p.start(ports)
@@ -127,11 +132,7 @@ func (p *tunnelPorter) brief(conn net.Conn) (over bool) {
 	gone := make(chan struct{})
 	go func() {
 		defer close(gone)
-		for signs := make([]byte, 256); ; p.inTouch.Store(int64(Now())) {
-			if _, err := conn.Read(signs); err != nil {
-				return
-			}
-		}
+		_, _ = io.Copy(io.Discard, conn) // Any end is the porter's.
 	}()
 	for {
 		select {
@@ -194,23 +195,9 @@ func hearAgent(conn *net.UnixConn, agents *atomic.Int32, end ownEnd, ended chan<
 	defer agents.Add(-1)
 	for notes, note := json.NewDecoder(conn), (porterNote{}); notes.Decode(&note) == nil; note = (porterNote{}) {
 		if note.End != nil {
-			go showTouch(conn, end.End)
 			ended <- note.End // The connection stays open for as long as there is something to carry.
 		} else {
 			go end.Answer(note.Visit)
-		}
-	}
-}
-
-// showTouch sends an agent a byte for each second in which a tunnel works, until that agent has gone.
-func showTouch(agent net.Conn, end *tunnel.End) {
-	for ; ; time.Sleep(time.Second) {
-		var sign []byte
-		if end.InTouch() {
-			sign = []byte{1}
-		}
-		if _, err := agent.Write(sign); err != nil {
-			return
 		}
 	}
 }

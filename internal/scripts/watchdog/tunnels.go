@@ -2,15 +2,10 @@ package watchdog
 
 import (
 	"path/filepath"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
-	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/tunnel"
 )
@@ -25,7 +20,7 @@ func (s *Scripts) UseBoards(boards tunnel.Boards) {
 
 // farPieces returns the pieces that a script can reach only by a tunnel.
 func farPieces(order *wire.StartShare) (far []int32) {
-	meeting, own := order.Setting.GetMeeting(), int(order.Task.GetPiece())
+	meeting, own := order.GetSetting().GetMeeting(), int(order.GetTask().GetPiece())
 	sites := meeting.GetSites()
 	if own >= len(sites) || len(sites) > min(len(meeting.Leads), len(meeting.Ports)) || standsBy(order) {
 		return nil
@@ -67,7 +62,7 @@ func (f farPorts) close() {
 
 // lead has this process carry the ports' connections.
 func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards, script folder) ownEnd {
-	end := tunnel.NewEnd(order, boards)
+	end := tunnel.NewEnd(order, boards, debtRecord{script})
 	go end.WatchCuts(script.noteCut)
 	for piece, r := range f {
 		end.Lead(piece, r.listener, r.claim)
@@ -79,6 +74,7 @@ func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards, script fold
 type tunnelEnd interface {
 	Answer(*wire.Visit)
 	Follow(*wire.ShareState)
+	// Close returns once it has nothing more to carry, or the agent lets go of its scripts.
 	Close()
 }
 
@@ -105,78 +101,21 @@ func (s *Scripts) openTunnels(w *handle, ports farPorts) {
 	}
 }
 
-// tellTunnels returns the news that it is given, less the ends that must wait for them.
-func (s *Scripts) tellTunnels(news []*wire.ShareState) []*wire.ShareState {
-	for i, state := range news {
-		end := s.tunnels[state.Share]
-		if end == nil {
-			continue
-		}
-		end.Follow(state)
-		completed := state.Phase == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED
-		if porter, is := end.(*tunnelPorter); is && completed && porter.order.Task.Feeds { // A pilot has its bridge wait instead.
-			news[i] = s.awaitDelivery(porter, state)
-		} else if state.Phase == wire.ShareState_PHASE_ENDED && jobspec.Foreseen(state.Outcome) && s.handles[state.Share].spec.Order.Task.Feeds {
-			news[i] = s.awaitCheckpoint(end, state)
-		}
+// closeTunnels follows a script's end. Its channel is closed once they have nothing more to carry, and is nil if there are none.
+func (s *Scripts) closeTunnels(share uint64) <-chan struct{} {
+	end, closed := s.tunnels[share], make(chan struct{})
+	if end == nil {
+		return nil
 	}
-	return news
-}
-
-// awaitDelivery keeps a script's end back until its last bytes have crossed, since a far service is stopped for that end.
-// It keeps the node up to the script's limit, but past its lease, which grows no more, only while a tunnel works. It returns what to say meanwhile, which is as in a grace.
-func (s *Scripts) awaitDelivery(porter *tunnelPorter, end *wire.ShareState) *wire.ShareState {
-	w, exited := s.handles[end.Share], proto.CloneOf(end)
-	exited.Phase, exited.Ended = wire.ShareState_PHASE_RUNNING, 0
-	lease, _ := agent.Cutoff(porter.order, core.Time(end.Started), end, agent.Fence{})
-	limit := agent.Limit(porter.order, core.Time(end.Started), end, agent.Fence{})
-	cutoff := func() core.Time { return max(lease, min(limit, core.Time(porter.inTouch.Load()).Add(tether.Patience))) }
-	porter.inTouch.Store(int64(Now())) // A new agent has yet to hear from it.
-	s.closeTunnels(end.Share)
-	go func() {
-		defer s.postEnd(w, end)
-		for Now() < cutoff().Add(core.KillGrace/2) && !w.givenUp.Load() {
-			select {
-			case <-porter.done:
-				return
-			case <-time.After(longestNap):
-			}
-		}
-	}()
-	return exited
-}
-
-// awaitCheckpoint does the same for a script that was stopped, and may have saved its work to that service. It has only its grace.
-func (s *Scripts) awaitCheckpoint(tunnels tunnelEnd, end *wire.ShareState) *wire.ShareState {
-	w, exited := s.handles[end.Share], proto.CloneOf(end)
-	exited.Phase, exited.Ended = wire.ShareState_PHASE_RUNNING, 0
-	killAt, crossed := agent.KillTime(w.spec.Order, end, agent.Fence{}, core.Time(end.Stopped)), make(chan struct{})
-	delete(s.tunnels, end.Share)
+	delete(s.tunnels, share)
+	if own, is := end.(ownEnd); is {
+		own.Count()
+	}
 	s.draining.Go(func() {
-		defer close(crossed)
-		tunnels.Close()
-		if porter, is := tunnels.(*tunnelPorter); is {
-			select {
-			case <-porter.done:
-			case <-porter.left:
-			}
-		}
+		defer close(closed)
+		end.Close()
 	})
-	go func() {
-		defer s.postEnd(w, end)
-		select {
-		case <-crossed:
-		case <-time.After(killAt.Sub(Now())):
-		}
-	}()
-	return exited
-}
-
-func (s *Scripts) closeTunnels(share uint64) {
-	if end := s.tunnels[share]; end != nil {
-		delete(s.tunnels, share)
-		s.draining.Go(end.Close)
-	}
+	return closed
 }
 
 // DrainTunnels is for a process that ends with its scripts. Its channel is closed once what they last wrote has been delivered, or is given up.
