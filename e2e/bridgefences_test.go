@@ -84,6 +84,22 @@ srun true; echo $? > code; until [ -e back ]; do sleep 0.1; done; exit $(cat cod
 	s.wantHeld(id, "the slurmd of its node ash2 had been away")
 }
 
+func TestBridgeHeedsRetryOnAfterARestartOfSlurmd(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow("[ $TUTTI_ATTEMPT = 1 ] || exit 0; echo > up; until [ -e enough ]; do sleep 0.1; done; exit 3", "true")
+	spec.RetryOn = []int32{3}
+	id := s.submit(spec).Id
+	s.read("up")
+	s.signal("ash2", syscall.SIGKILL)
+	check(t, s.slurms[ash].Revive("ash2"))
+	s.eventually("its return", func() bool { return s.slurmdsBoot("ash2") != "" })
+	s.touch("enough")
+	if job, held := s.awaitFate(id); held || job.Ended != 0 {
+		t.Fatalf("it is %v", job.Summary)
+	}
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
 // slurmdsBoot returns "" if that does not answer.
 func (s *bridgedSite) slurmdsBoot(node string) string {
 	show := exec.Command(slurmlocal.Commands+"/scontrol", "show", "slurmd")

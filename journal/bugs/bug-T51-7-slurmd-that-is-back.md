@@ -8,6 +8,9 @@
 Nothing shows whether a step needed it meanwhile, so the failure has two readings, and the workflow is held. That is the path that a failure after a cut already took.
 A guard now makes its first call before it says that it is there. Until now a `slurmd` that died in the script's first moment could count as one that never answers.
 
+**A regression,** which a tester found within minutes (H10). The hold came before `retry_on`, though both readings then mean another run. It now counts for such a failure, and for one after a cut.
+`TestBridgeHeedsRetryOnAfterARestartOfSlurmd` shows that.
+
 **Cost.** An honest failure is held if a `slurmd` of the piece was restarted during its run.
 
 | Option | Why not |

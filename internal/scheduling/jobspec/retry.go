@@ -33,6 +33,11 @@ func HasFailed(run *wire.RunStatus) bool {
 // RetriesOf returns how often a job may be tried again for its retry_on.
 func RetriesOf(spec *tuttiv1.JobSpec) int32 { return cmp.Or(spec.Retries, UsualRetries) }
 
+// FailedAfter is the detail of a script on Slurm that may have failed by itself, or for what befell a node before.
+func FailedAfter(exitCode int32, what string) string {
+	return fmt.Sprintf("it exited with %d after %s", exitCode, what)
+}
+
 // ParseExitCodes reads codes and ranges, as in "75,128-255" or "[1, 75]".
 func ParseExitCodes(text string) (codes []int32, _ error) {
 	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("[], ", r) }) {

@@ -230,7 +230,7 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 		state.Detail = "it exited with 0 after Slurm's notice of a preemption, which may have killed its tasks"
 	case s.failedAfter() != "":
 		state.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
-		state.Detail = fmt.Sprintf("it exited with %d after %s", state.ExitCode, s.failedAfter())
+		state.Detail = jobspec.FailedAfter(state.ExitCode, s.failedAfter())
 	case s.lostItsRecord():
 		state.Detail = "something removed its record in " + s.dir
 	}
