@@ -2,7 +2,9 @@ package slurmcli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -43,6 +45,22 @@ func (c *Client) checkOperator(read *config) error {
 	read.refuse("the account %s lacks AdminLevel=Operator in Slurm, which making reservations takes: "+
 		`have an admin run "sacctmgr modify user %[1]s set AdminLevel=Operator", or use rights = "user"`, c.operator)
 	return err
+}
+
+// checkSight refuses a scan that lacks a known job, if the right has gone. PrivateData then hides others' jobs, with no error.
+func (c *Client) checkSight(s *bridge.Scan, last *config, known map[bridge.JobID]string) error {
+	missing := maps.Clone(known)
+	for _, j := range s.Jobs {
+		delete(missing, bridge.JobID{Number: j.ID, User: j.User, Submitted: j.Submitted})
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	now := &config{slurmUser: last.slurmUser}
+	if err := c.checkOperator(now); err != nil || now.unusable == nil {
+		return err
+	}
+	return errors.New(now.unusable[0])
 }
 
 // startReaperBeside starts one that outlives this process.

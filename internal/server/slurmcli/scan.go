@@ -80,6 +80,9 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return nil, err
 	}
 	s := c.readScan(config, said, known, named)
+	if err := c.checkSight(s, config, known); err != nil {
+		return nil, err
+	}
 	return s, c.addLimits(s, config)
 }
 
