@@ -79,7 +79,7 @@ srun true; echo $? > code; until [ -e back ]; do sleep 0.1; done; exit $(cat cod
 	s.touch("enough")
 	s.read("code")
 	check(t, s.slurms[ash].Revive("ash2"))
-	s.eventually("its return", func() bool { return s.slurmdsBoot("ash2") != "" })
+	s.eventually("its return", func() bool { return s.secondSlurmdsBoot() != "" })
 	s.touch("back")
 	s.wantHeld(id, "the slurmd of its node ash2 had been away")
 }
@@ -92,7 +92,7 @@ func TestBridgeHeedsRetryOnAfterARestartOfSlurmd(t *testing.T) {
 	s.read("up")
 	s.signal("ash2", syscall.SIGKILL)
 	check(t, s.slurms[ash].Revive("ash2"))
-	s.eventually("its return", func() bool { return s.slurmdsBoot("ash2") != "" })
+	s.eventually("its return", func() bool { return s.secondSlurmdsBoot() != "" })
 	s.touch("enough")
 	if job, held := s.awaitFate(id); held || job.Ended != 0 {
 		t.Fatalf("it is %v", job.Summary)
@@ -100,10 +100,10 @@ func TestBridgeHeedsRetryOnAfterARestartOfSlurmd(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-// slurmdsBoot returns "" if that does not answer.
-func (s *bridgedSite) slurmdsBoot(node string) string {
+// secondSlurmdsBoot returns "" if that does not answer.
+func (s *bridgedSite) secondSlurmdsBoot() string {
 	show := exec.Command(slurmlocal.Commands+"/scontrol", "show", "slurmd")
-	show.Env = []string{"SLURM_CONF=" + s.slurms[ash].Conf, "SLURMD_NODENAME=" + node}
+	show.Env = []string{"SLURM_CONF=" + s.slurms[ash].Conf, "SLURMD_NODENAME=ash2"}
 	said, _ := show.Output() // It then prints no such line.
 	return regexp.MustCompile(`Boot time .*`).FindString(string(said))
 }
@@ -112,10 +112,10 @@ func TestBridgeLetsAPieceFailAfterAReconfigure(t *testing.T) {
 	s := newBridgedSite(t, true)
 	id := s.submit(s.workflow("echo > up; until [ -e enough ]; do sleep 0.1; done; exit 3", "true")).Id
 	s.read("up")
-	before := s.slurmdsBoot("ash2")
+	before := s.secondSlurmdsBoot()
 	s.slurm(ash, "scontrol", "reconfigure")
 	s.eventually("a later version's slurmd to start afresh", func() bool {
-		now := s.slurmdsBoot("ash2")
+		now := s.secondSlurmdsBoot()
 		return slurmlocal.Version() < "23.11" || now != "" && now != before
 	})
 	s.touch("enough")
