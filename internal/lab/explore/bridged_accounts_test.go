@@ -12,6 +12,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/slurmsim"
 	"tutti/internal/lab/trace"
@@ -150,6 +151,61 @@ func TestAQueuedPilotKeepsItsPlaceThroughOutages(t *testing.T) {
 	if job := r.jobAt(t, 1900, id); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
 		t.Error(job)
 	}
+}
+
+func TestANewLeaderCanWeighADeferredPieceBeforeItsFirstScan(t *testing.T) {
+	t.Parallel()
+	r, a, b := twoSlurms(t, 12, true)
+	a.Run("dan", a.Nodes-6, time.Hour, slurmsim.Sleep(r.clock, 30*time.Minute, false))
+	r.occupy(b, 30*time.Minute)
+	r.sim.RunUntil(20)
+	id := r.couple("ann", 4, a, b, func(spec *tuttiv1.JobSpec) {
+		spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: a.Name, Nodes: 4})
+	})
+	r.sim.RunUntil(200)
+	if left := a.Leftovers(); len(left) != 1 {
+		t.Fatalf("one piece should have left its gate while the other is queued, but Slurm has %v", left)
+	}
+	a.CutOff = true
+	r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 5, Target: a.Name, Who: trace.AllReplicas})
+	r.sim.RunUntil(300)
+	a.CutOff = false
+	if job := r.jobAt(t, 2400, id); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		t.Error(job)
+	}
+}
+
+func TestAWorkflowSaysThatItsPilotsCannotReachTheBridge(t *testing.T) {
+	t.Parallel()
+	r, a, b := twoSlurms(t, 12, true)
+	a.pilots.CutOff = true
+	r.sim.RunUntil(20)
+	id := r.couple("ann", 4, a, b, nil)
+	for at := 200.0; at < 600; at += 37 {
+		if job := r.jobAt(t, at, id); !strings.Contains(job.Summary.Reason, "could not reach the bridge's replicas") {
+			t.Errorf("at %g s its reason is %q", at, job.Summary.Reason)
+		}
+	}
+	a.pilots.CutOff = false
+	if job := r.jobAt(t, 1500, id); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		t.Error(job)
+	}
+}
+
+func TestPilotsThatCannotReachTheBridgeAreTriedLessAndLessOften(t *testing.T) {
+	t.Parallel()
+	r, a, b := twoSlurms(t, 12, true)
+	a.pilots.CutOff = true
+	r.sim.RunUntil(20)
+	r.couple("ann", 4, a, b, nil)
+	r.sim.RunUntil(3600)
+	before := a.Stats.PilotSeconds
+	r.sim.RunUntil(7200)
+	var wrong error
+	if second := a.Stats.PilotSeconds - before; second > before/2 {
+		wrong = fmt.Errorf("its pilots took %.0f node-seconds in the first hour, and %.0f in the second", before, second)
+	}
+	knownbug.Expect(t, "T62-1", wrong)
 }
 
 func TestAPilotIdlesNoLongerThanItsMaxIdleAndSaysHowLongItDid(t *testing.T) {

@@ -120,8 +120,8 @@ func (b *book) reassign(from *hold, spec *wire.Part, withdrawn core.Time) *hold 
 // claimPilots returns the hold for a first Hold, if a part's pilots are at their gates and can wait for its start. Otherwise it returns nil.
 func (b *book) claimPilots(m *wire.Hold) *hold {
 	for _, from := range b.inOrder() {
-		if !from.unclaimed() || from.row.Queued.Withdrawn != 0 || workflowOf(from.row.Part) != m.Part.Job || !sameJobs(from.row.Part, b.withoutGrowth(m.Part, from.row.Part)) ||
-			!from.atGate() || core.Time(m.Start) > from.latestStart() {
+		if !from.unclaimed() || from.row.Queued.Withdrawn != 0 || workflowOf(from.row.Part) != m.Part.Job || !from.atGate() ||
+			!sameJobs(from.row.Part, b.withoutGrowth(m.Part, from.row.Part)) || core.Time(m.Start) > from.latestStart() {
 			continue
 		}
 		queued := &rows.BridgeHold_Queued{Since: from.row.Queued.Since, Waiting: from.row.Part}

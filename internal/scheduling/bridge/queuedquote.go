@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -63,7 +64,7 @@ func (p *piece) expected() core.Time {
 		return now
 	case j != nil && j.Start != 0:
 		return max(j.Start, now)
-	case h.view.at < again.Add(h.view.Cycle+passTime):
+	case h.view != nil && h.view.at < again.Add(h.view.Cycle+passTime):
 		return max(again, now) // Backfill has yet to look at it.
 	}
 	return core.Never
@@ -72,8 +73,9 @@ func (p *piece) expected() core.Time {
 // describeWait says what an unclaimed hold's pieces are doing, for their owner.
 func (h *hold) describeWait() (text string) {
 	var idle time.Duration
+	retrying := false
 	for _, p := range h.pieces {
-		idle = max(idle, p.idle())
+		idle, retrying = max(idle, p.idle()), retrying || h.row.Reason != "" && !p.deferred() && p.row.Arrived == 0
 		switch j := p.job(); {
 		case p.deferred() && p.row.Left != 0:
 			text = "its Slurm job will be submitted again when its partners are near (" + h.row.Reason + ")"
@@ -93,6 +95,9 @@ func (h *hold) describeWait() (text string) {
 		case text == "":
 			text = fmt.Sprintf("its Slurm job %d has its nodes, and waits for its partners", j.ID)
 		}
+	}
+	if retrying && !strings.Contains(text, h.row.Reason) {
+		text += "; at the last try, " + h.row.Reason
 	}
 	if idle >= time.Second {
 		text += "; idle for " + units.FormatDuration(idle.Round(time.Second)) + " so far"
