@@ -55,3 +55,6 @@ A service never gets to judge, so its workflow fails. One that was started again
 
 `e2e/lastbytes_test.go`, `TestBridgeSaysThatAPilotsLimitCameBeforeItsLastBytesHadCrossed` on real Slurm, `internal/scripts/tunnel/connection_test.go`, and `lastbytes_test.go` in the parent, the fleet and the bridge.
 F112's expected failure asked that Slurm keep the pilot past its limit. Those nodes are promised to others, so its replacement asks that the loss be reported.
+
+Before the change, a workflow whose sender reached its limit with a line undelivered was `completed`. A tester, which is a model, then tried 13 healthy patterns, and cuts with either porter or both agents killed.
+It found no silent loss and no false failure. It did not try Slurm, or T31-1.
