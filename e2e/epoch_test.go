@@ -2,12 +2,21 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/watchdog"
 )
 
 // savesSlowly has a file for each piece. Its first run takes longer to save than the usual grace, and any other ends at once.
@@ -79,6 +88,39 @@ func TestAWholeRestoreGivesTheirGraceToScriptsThatHaveOutlivedTheirAgents(t *tes
 		s.terminate(p.Name())
 	}
 	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.eventually("its save", func() bool { return strings.Contains(s.read(fmt.Sprint("log", id, "-0")), "saved") })
+	s.wantLogs(id, 1, "began saved")
+}
+
+func TestAWholeRestoreGivesItsGraceToAFrozenScript(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("15s"))
+	id := s.startSaving(s.spec(1, time.Hour, savesSlowly))
+	node := must(s.client.Peek(s.ctx, id))(t).Runs[0].Nodes
+	scripts := s.Folder.Process(s.Config, s.agentOf(node)).Data()
+	says := func(what func(*wire.ShareState) bool) func() bool {
+		return func() bool {
+			files, _ := filepath.Glob(filepath.Join(scripts, "*", "account"))
+			return slices.ContainsFunc(files, func(file string) bool {
+				report := &rows.WatchdogReport{}
+				data, err := os.ReadFile(file)
+				return err == nil && proto.Unmarshal(data, report) == nil && what(report.GetState())
+			})
+		}
+	}
+	s.eventually("its short fence", says(func(state *wire.ShareState) bool {
+		return agent.IsOn(max(state.GetTurn(), watchdog.Running(scripts)[0].ShortFence.GetTurn()))
+	}))
+	sh.run(0, "backup", "site.zip")
+	for _, p := range must(s.Folder.Processes())(t) {
+		s.terminate(p.Name())
+	}
+	s.eventually("the freeze", says(func(state *wire.ShareState) bool { return state.GetFrozenAt() != 0 }))
+	sh.run(0, "restore", "site.zip")
+	s.wantLogs(id, 1, "began")
+	sh.run(0, "up")
+	s.await(id, "its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 && jobspec.Held(job.Summary.Cause) })
+	s.eventually("its end", func() bool { return watchdog.Running(scripts) == nil })
 	s.wantLogs(id, 1, "began saved")
 }
 

@@ -133,13 +133,23 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
+	// Only a scheduler can tell whether a frozen script may go on for its grace, and only agents with their folders can ask it.
+	keepAgents := !b.MachinesAreOff && launch.HasScripts(dir)
+	if !keepAgents {
+		if err := launch.StopScripts(dir); err != nil {
+			return "", err
+		}
+	}
 	dir.ReadHeard(authority.Revoked)
 	if err := b.JumpPast(dir, s, authority); err != nil {
 		return "", err
 	}
-	aside, err := dir.Refound(s, text, authority, b.Mark(), b.Seed)
+	aside, err := dir.Refound(s, text, authority, b.Mark(), b.Seed, keepAgents)
 	if aside != "" {
 		note = fmt.Sprintf("The old data and logs are in %s.\n", aside)
+	}
+	if keepAgents {
+		note += "Scripts from before are still on this machine. They are stopped, with their grace, once the site is up.\n"
 	}
 	return note, err
 }

@@ -73,8 +73,7 @@ func Down(f folder.Folder) (int, error) {
 	return stopped, err
 }
 
-// EnsureStopped refuses a site that has a process in this folder, or a replica that
-// answers from anywhere. It ends, with their grace, any scripts that have outlived the folder's agents.
+// EnsureStopped refuses a site that has a process in this folder, or a replica that answers from anywhere.
 func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authority) error {
 	caller, err := admin.For(authority)
 	if err != nil {
@@ -92,6 +91,21 @@ func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authorit
 		if pid, err := p.SettledHolder(); pid != 0 || err != nil {
 			return cmp.Or(err, fmt.Errorf("%s is running: stop all of the site first, with `tutti down`", p.Name()))
 		}
+	}
+	return err
+}
+
+// HasScripts reports whether any script of the folder's agents is running or frozen.
+func HasScripts(f folder.Folder) bool {
+	processes, _ := f.Processes() // A folder with no site has none.
+	return slices.ContainsFunc(processes, func(p folder.Process) bool { return p.IsAgent() && watchdog.Running(p.Data()) != nil })
+}
+
+// StopScripts ends, with their grace, all that has outlived the agents of a stopped site.
+func StopScripts(f folder.Folder) error {
+	processes, err := f.Processes()
+	if errors.Is(err, folder.ErrNoSite) {
+		return nil
 	}
 	var stops errgroup.Group
 	for _, p := range processes {

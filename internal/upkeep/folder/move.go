@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,8 @@ const lostAndFound = "lost+found"
 var ownDisk = regexp.MustCompile(`^([^/]+-(replica|agent)-\d+(/data)?)?$`)
 
 // move moves a file, or all that is in a folder, if there is one. Below is its path in the processes' folder.
-func move(from, to, below string) error {
+// The folder's entries that kept names stay.
+func move(from, to, below string, kept ...string) error {
 	info, err := os.Stat(from)
 	if !ownDisk.MatchString(below) || unix.Access(from, unix.W_OK) != nil { // A link to a disk that is gone or read-only is moved like a file.
 		info, err = os.Lstat(from)
@@ -44,7 +46,7 @@ func move(from, to, below string) error {
 		err = os.MkdirAll(to, info.Mode().Perm())
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); err == nil && name != lostAndFound {
+		if name := entry.Name(); err == nil && name != lostAndFound && !slices.Contains(kept, name) {
 			err = move(filepath.Join(from, name), filepath.Join(to, name), filepath.Join(below, name))
 		}
 	}
@@ -78,7 +80,7 @@ func moveFile(from, to string, mode fs.FileMode) error {
 	return nil
 }
 
-func moveProcesses(from, to string) error { return move(from, to, "") }
+func moveProcesses(from, to string, kept ...string) error { return move(from, to, "", kept...) }
 
 func moveProcess(from, to Process) error { return move(string(from), string(to), from.Name()) }
 

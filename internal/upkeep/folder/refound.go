@@ -11,12 +11,13 @@ import (
 )
 
 // Refound gives every process of a stopped site a new folder, in a folder that the
-// caller has locked. It returns where the old ones now are, if there were any.
+// caller has locked. It returns where the old ones now are, if there were any. With keepAgents,
+// the agents get only new credentials.
 //
 // A replica that came back with its old data might have the better log, and would undo its
 // own group's restore but no other's. So the old credentials are revoked, and the new ones
 // and the new data bear the mark, which must be above any that the site has had.
-func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mark Mark, seed Seed) (aside string, err error) {
+func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mark Mark, seed Seed, keepAgents bool) (aside string, err error) {
 	authority.Restore, err = mark.Last, f.RecordRestore(mark)
 	for _, addr := range Addrs(s) {
 		if addr.Replica != 0 {
@@ -40,7 +41,13 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 	}
 	if exists(f.processes()) {
 		aside = f.processes() + time.Now().Format(".before-20060102-150405.000")
-		err = moveProcesses(f.processes(), aside)
+		var kept []string
+		for _, addr := range Addrs(s) {
+			if keepAgents && addr.Agent != 0 {
+				kept = append(kept, Name(s, addr))
+			}
+		}
+		err = moveProcesses(f.processes(), aside, kept...)
 	}
 	// A site file from the backup would not suit an authority that still knows of later edits.
 	// Otherwise the authority waits, since its mark shuts the old data out.
