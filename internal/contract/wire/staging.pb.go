@@ -282,7 +282,9 @@ type CopyFrame struct {
 	Wants  []*CopyFrame_Want `protobuf:"bytes,4,rep,name=wants,proto3" json:"wants,omitempty"`
 	Block  *CopyFrame_Block  `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
 	// Report is the receiver's progress, or either end's last word.
-	Report        *CopyReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Report *CopyReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// Roll asks the sender whether it is still at this try, and is its answer.
+	Roll          bool `protobuf:"varint,7,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *CopyFrame) GetReport() *CopyReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *CopyFrame) GetRoll() bool {
+	if x != nil {
+		return x.Roll
+	}
+	return false
 }
 
 // Entry is a file, a folder or a link. Its name is below the path with that index, and empty for that path itself.
@@ -637,14 +646,15 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x19\n" +
 	"\bleft_out\x18\x06 \x01(\tR\aleftOut\x12\x1c\n" +
 	"\tconnected\x18\a \x01(\bR\tconnected\x12\x18\n" +
-	"\achanged\x18\b \x01(\tR\achanged\"\xb2\x05\n" +
+	"\achanged\x18\b \x01(\tR\achanged\"\xc6\x05\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.tutti.wire.CopyFrame.EntryR\aentries\x12.\n" +
 	"\x06listed\x18\x03 \x01(\v2\x16.tutti.wire.CopyReportR\x06listed\x120\n" +
 	"\x05wants\x18\x04 \x03(\v2\x1a.tutti.wire.CopyFrame.WantR\x05wants\x121\n" +
 	"\x05block\x18\x05 \x01(\v2\x1b.tutti.wire.CopyFrame.BlockR\x05block\x12.\n" +
-	"\x06report\x18\x06 \x01(\v2\x16.tutti.wire.CopyReportR\x06report\x1a\xbb\x01\n" +
+	"\x06report\x18\x06 \x01(\v2\x16.tutti.wire.CopyReportR\x06report\x12\x12\n" +
+	"\x04roll\x18\a \x01(\bR\x04roll\x1a\xbb\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\rR\x04path\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +

@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"cmp"
 	"crypto/subtle"
 	"errors"
 	"io/fs"
@@ -10,8 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 )
@@ -25,8 +22,6 @@ type incoming struct {
 	entry   *wire.CopyFrame_Entry
 	to      *tree
 	partial string
-	// checkAwake comes just before each call that could change a file which another try has finished.
-	checkAwake func() error
 	// resumed counts the blocks that the partial file was long enough for.
 	resumed int64
 	// basis may be nil.
@@ -49,12 +44,16 @@ func (f *incoming) lookHere() (same bool) {
 	} else if err == nil && f.fits(info) {
 		f.basis = f.to
 	}
+	return false
+}
+
+// measure counts the blocks that its partial file may have already.
+func (f *incoming) measure() {
 	if info, err := f.to.root.Lstat(f.partial); err == nil {
 		if f.resumed = info.Size() / blockSize; info.Size() >= f.entry.Size {
 			f.resumed = blocksIn(f.entry.Size)
 		}
 	}
-	return false
 }
 
 func (f *incoming) lookIn(earlier []*tree) {
@@ -71,9 +70,8 @@ func (f *incoming) fits(info fs.FileInfo) bool {
 
 // checkRoom refuses a large file at once, instead of filling the disk with some of it.
 func (f *incoming) checkRoom() error {
-	var disk unix.Statfs_t
 	need := f.entry.Size - f.resumed*blockSize
-	if need > blockSize && f.basis != f.to && unix.Statfs(f.to.root.Name(), &disk) == nil && disk.Blocks > 0 && uint64(need/disk.Frsize) > disk.Bfree {
+	if need > blockSize && f.basis != f.to && !f.to.hasRoom(need) {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -114,9 +112,6 @@ func (f *incoming) open() (_ *os.File, err error) {
 func (f *incoming) write(number int64, data []byte) error {
 	out, err := f.open()
 	if err == nil {
-		err = f.checkAwake()
-	}
-	if err == nil {
 		_, err = out.WriteAt(data, number*blockSize)
 	}
 	return err
@@ -141,36 +136,41 @@ func (f *incoming) close() {
 	}
 }
 
-// finish gives the file its name, once all its blocks are counted.
-func (f *incoming) finish(umask fs.FileMode) error {
+// isBasis reports whether the file that has its name has all of its bytes too.
+func (f *incoming) isBasis() bool { return f.basis == f.to && f.borrows == blocksIn(f.entry.Size) }
+
+// seal puts the whole file on the disk, once all its blocks are counted.
+func (f *incoming) seal(umask fs.FileMode) error {
 	defer f.close()
-	root, name, mode := f.to.root, f.to.name(f.entry), modeOf(f.entry).Perm()&^umask
-	modified := time.Unix(0, f.entry.Modified)
-	switch {
-	case f.changed:
-		_ = root.Remove(f.partial) // There may be none.
+	if f.changed {
 		return errChanged
-	case f.basis == f.to && f.borrows == blocksIn(f.entry.Size):
-		info, err := root.Lstat(name)
-		if err == nil && info.Mode().Perm() != mode {
-			err = root.Chmod(name, mode)
-		}
-		if err == nil && !info.ModTime().Equal(modified) {
-			_ = root.Chtimes(name, time.Time{}, modified) // Only its owner may, and its bytes are right.
-		}
-		return err
+	} else if f.isBasis() {
+		return nil
 	}
 	out, err := f.open()
 	if err == nil {
 		err = f.copyBorrowed()
 	}
-	if err == nil {
-		err = errors.Join(out.Chmod(mode), root.Chtimes(f.partial, time.Time{}, modified), synced(out))
-	}
-	if err = cmp.Or(err, f.checkAwake()); err != nil {
+	if err != nil {
 		return err
 	}
-	return root.Rename(f.partial, name)
+	return errors.Join(out.Chmod(modeOf(f.entry).Perm()&^umask), f.to.root.Chtimes(f.partial, time.Time{}, time.Unix(0, f.entry.Modified)), synced(out))
+}
+
+// name follows seal.
+func (f *incoming) name(umask fs.FileMode) error {
+	root, name, mode := f.to.root, f.to.name(f.entry), modeOf(f.entry).Perm()&^umask
+	if !f.isBasis() {
+		return root.Rename(f.partial, name)
+	}
+	info, err := root.Lstat(name)
+	if err == nil && info.Mode().Perm() != mode {
+		err = root.Chmod(name, mode)
+	}
+	if modified := time.Unix(0, f.entry.Modified); err == nil && !info.ModTime().Equal(modified) {
+		_ = root.Chtimes(name, time.Time{}, modified) // Only its owner may, and its bytes are right.
+	}
+	return err
 }
 
 // copyBorrowed hashes the blocks again, since a job may be using the basis.

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,10 +33,16 @@ type receiver struct {
 	trees   []*tree
 	earlier [][]*tree
 	// folders has those that have been listed, and whether this try has made them.
-	folders map[folderName]bool
+	folders map[entryName]bool
 	// files has those that have been asked for and are not complete, by entry.
 	files     sync.Map
 	finishing errgroup.Group
+	// mark is in the names of this try's partial files. Unnamed has the files that may have one, by entry.
+	mark      string
+	unnamed   sync.Map
+	leftovers leftovers
+	// ready has the last steps of those that are on the disk, and has room for all.
+	ready chan func()
 	// unfinished counts them too, and one more until all are asked for. Complete is closed when it is zero.
 	unfinished atomic.Int64
 	complete   chan struct{}
@@ -45,13 +52,13 @@ type receiver struct {
 	arrived chan struct{}
 }
 
-type folderName struct {
+type entryName struct {
 	path uint32
 	name string
 }
 
 func (t *try) receive(listings <-chan *listing) error {
-	r := &receiver{try: t, folders: map[folderName]bool{}, complete: make(chan struct{}), arrived: make(chan struct{}, 1)}
+	r := &receiver{try: t, folders: map[entryName]bool{}, complete: make(chan struct{}), arrived: make(chan struct{}, 1)}
 	select {
 	case r.list = <-listings:
 	case <-t.over.Done():
@@ -61,18 +68,18 @@ func (t *try) receive(listings <-chan *listing) error {
 		return err
 	}
 	r.trees, r.earlier = make([]*tree, len(t.Order.Paths)), make([][]*tree, len(t.Order.Paths))
+	r.mark, r.leftovers, r.ready = rand.Text(), leftovers{}, make(chan func(), len(r.list.entries))
 	r.finishing.SetLimit(finishers)
 	r.unfinished.Store(1)
 	var readers sync.WaitGroup
 	for _, c := range t.data {
 		readers.Go(func() { t.end(r.readBlocks(c)) })
 	}
+	readers.Go(func() { t.end(r.nameAll()) })
 	t.end(r.fetch())
 	readers.Wait()
 	_ = r.finishing.Wait() // Their errors have ended the try.
-	for _, f := range r.files.Range {
-		f.(*incoming).close()
-	}
+	r.leavePartials()
 	for _, trees := range append(r.earlier, r.trees) {
 		closeTrees(trees)
 	}
@@ -102,6 +109,8 @@ func (r *receiver) admit() error {
 // fetch returns the try's outcome.
 func (r *receiver) fetch() error {
 	if err := r.askForAll(); err != nil {
+		return err
+	} else if err := r.removeLeftovers(); err != nil {
 		return err
 	}
 	r.finishOne()
@@ -156,7 +165,7 @@ func (r *receiver) askForAll() (err error) {
 func (r *receiver) place(index uint32, offers chan<- offer) error {
 	e := r.list.entries[index]
 	name, mode := string(e.Name), modeOf(e)
-	fresh, listed := r.folders[folderName{e.Path, path.Dir(name)}]
+	fresh, listed := r.folders[entryName{e.Path, path.Dir(name)}]
 	switch {
 	case int(e.Path) >= len(r.trees), (name == "") != (r.trees[e.Path] == nil):
 		return errGarbled
@@ -171,7 +180,10 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 	switch {
 	case mode.IsDir():
 		made, err := makeFolder(to.root, name, mode)
-		r.folders[folderName{e.Path, name}] = made
+		r.folders[entryName{e.Path, name}] = made
+		if err == nil && !made {
+			err = r.findLeftovers(e.Path, name)
+		}
 		return to.blame("make the folder", e, err)
 	case mode.IsRegular():
 		return r.ask(index, fresh, offers)
@@ -179,7 +191,7 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 		if info, err := to.root.Lstat(name); err == nil && isVersion(info, e) {
 			return nil
 		}
-		return to.blame("make the link", e, makeLink(to.root, name, string(e.Target), r.partialOf(to, e)))
+		return to.blame("make the link", e, r.makeLink(to, e))
 	}
 	return errGarbled
 }
@@ -190,14 +202,14 @@ func (r *receiver) openTrees(top *wire.CopyFrame_Entry) (err error) {
 		return r.trees[top.Path].blame("write", top, err)
 	}
 	if folder {
-		r.folders[folderName{top.Path, "."}] = false
+		r.folders[entryName{top.Path, "."}] = false
 	}
 	for _, dir := range r.Order.Earlier {
 		if t, err := r.openTree(dir, named, modeOf(top), false); err == nil {
 			r.earlier[top.Path] = append(r.earlier[top.Path], t)
 		}
 	}
-	return nil
+	return r.trees[top.Path].blame("write", top, r.findLeftovers(top.Path, "."))
 }
 
 var errNoFolder = errors.New("a file or a link has that name there")
@@ -214,24 +226,30 @@ func makeFolder(root *os.Root, name string, mode fs.FileMode) (made bool, _ erro
 	return false, err
 }
 
-func makeLink(root *os.Root, name, target, partial string) error {
-	if has, err := root.Readlink(name); err == nil && has == target {
+func (r *receiver) makeLink(to *tree, e *wire.CopyFrame_Entry) error {
+	name, target, partial := string(e.Name), string(e.Target), r.partialOf(to, e, r.mark)
+	if has, err := to.root.Readlink(name); err == nil && has == target {
 		return nil
 	}
-	if err := root.Symlink(target, partial); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := to.root.Symlink(target, partial); err != nil {
 		return err
 	}
-	return root.Rename(partial, name)
+	r.unfinished.Add(1)
+	r.ready <- func() { r.conclude("make the link", e, to.root.Rename(partial, name)) }
+	return nil
 }
 
 // ask asks for a file. Fresh says that its folder was made by this try, and so has nothing of it.
 func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
 	e := r.list.entries[index]
 	to := r.trees[e.Path]
-	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e), checkAwake: r.checkAwake, left: blocksIn(e.Size)}
+	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e, r.mark), left: blocksIn(e.Size)}
 	if !fresh && f.lookHere() {
 		r.done.Add(e.Size)
 		return nil
+	}
+	if r.unnamed.Store(index, f); !fresh {
+		r.resume(f)
 	}
 	f.lookIn(r.earlier[e.Path])
 	if err := f.checkRoom(); err != nil {
@@ -334,10 +352,7 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 	}
 	if block.Number >= f.offered() {
 		r.awaited.Add(-int64(len(data)))
-		select {
-		case r.arrived <- struct{}{}:
-		default:
-		}
+		nudge(r.arrived)
 	}
 	if r.done.Add(int64(len(data))); f.count(block) {
 		r.finish(f)
@@ -349,20 +364,31 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 func (r *receiver) finish(f *incoming) {
 	r.files.Delete(f.index)
 	r.finishing.Go(func() error {
-		if err := r.checkAwake(); err != nil {
-			f.close()
-			r.end(err)
+		err := f.seal(r.Umask)
+		if errors.Is(err, errChanged) {
+			_ = f.to.root.Remove(f.partial) // There may be none.
+		}
+		if err != nil {
+			r.conclude("write", f.entry, err)
 			return nil
 		}
-		switch err := f.finish(r.Umask); {
-		case errors.Is(err, errChanged), errors.Is(err, fs.ErrNotExist):
-			r.changed.Store(new(path.Join(r.Order.Paths[f.entry.Path], string(f.entry.Name))))
-		case err != nil:
-			r.end(f.to.blame("write", f.entry, err))
+		r.ready <- func() {
+			r.unnamed.Delete(f.index)
+			r.conclude("write", f.entry, f.name(r.Umask))
 		}
-		r.finishOne()
 		return nil
 	})
+}
+
+// conclude takes how a file's or a link's last step went.
+func (r *receiver) conclude(verb string, e *wire.CopyFrame_Entry, err error) {
+	switch {
+	case errors.Is(err, errChanged), errors.Is(err, fs.ErrNotExist):
+		r.changed.Store(new(path.Join(r.Order.Paths[e.Path], string(e.Name))))
+	case err != nil:
+		r.end(r.trees[e.Path].blame(verb, e, err))
+	}
+	r.finishOne()
 }
 
 // syncFolders puts the files' new names on the disk.
@@ -371,7 +397,7 @@ func (r *receiver) syncFolders() error {
 	group.SetLimit(finishers)
 	for index, t := range r.trees {
 		if t != nil {
-			r.folders[folderName{uint32(index), "."}] = false
+			r.folders[entryName{uint32(index), "."}] = false
 		}
 	}
 	for name := range r.folders {

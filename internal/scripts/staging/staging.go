@@ -7,7 +7,9 @@
 // The invariants:
 //  1. A file gets its name only once each of its blocks has matched the sender's hash, and all are on disk.
 //  2. Nothing is read or written outside the named paths, whatever the other end says.
-//  3. All writers of one partial file write the same bytes, since its name stands for one version of the source.
+//  3. Only one try at a time can write to a partial file. It passes to another once it is closed, or as a copy.
+//  4. A try names a file only if the sender was still at that try after the partial file was made. So any later try finds
+//     that partial file, and removes it. A receiver that wakes from a pause then has nothing to name.
 package staging
 
 import (
@@ -63,6 +65,8 @@ type try struct {
 	over    context.Context
 	end     context.CancelCauseFunc
 	workers sync.WaitGroup
+	// rolled holds the other end's call of the roll, or its answer.
+	rolled chan struct{}
 
 	bytes, done atomic.Int64
 	// spokeAt is when it last showed the other end that it is alive.
@@ -95,7 +99,7 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	if err != nil {
 		return &wire.CopyReport{}
 	}
-	t := &try{End: e, control: conns[0], data: conns[1:]}
+	t := &try{End: e, control: conns[0], data: conns[1:], rolled: make(chan struct{}, 1)}
 	t.over, t.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	t.spokeAt.Store(new(time.Now()))
 	listings, deaf := make(chan *listing, 1), make(chan struct{})
@@ -170,6 +174,8 @@ func (t *try) listen(listings chan<- *listing) error {
 			return err
 		case report.GetFinished():
 			return verdict{report: report}
+		case frame.Roll:
+			nudge(t.rolled)
 		case report != nil && t.Order.Sends:
 			t.done.Store(report.Done)
 		case list != nil && t.over.Err() == nil:
@@ -187,6 +193,7 @@ func (t *try) listen(listings chan<- *listing) error {
 // keepAlive reports progress both ways. A sender also speaks on its other connections, which may be idle for long.
 func (t *try) keepAlive() error {
 	if t.Order.Sends {
+		t.start(t.answerRolls)
 		for _, c := range t.data {
 			t.start(func() error { return t.repeat(func() error { return c.send(&wire.CopyFrame{}) }) })
 		}
@@ -219,6 +226,13 @@ func (t *try) repeat(do func() error) error {
 		if err := do(); err != nil {
 			return err
 		}
+	}
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

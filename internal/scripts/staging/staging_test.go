@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -62,19 +61,60 @@ func TestAFolderOfSubmissionThatCannotBeSeenIsNeverMade(t *testing.T) {
 }
 
 func TestAReceiverThatWasPausedTouchesNoFileThatAnotherHasFinished(t *testing.T) {
+	const size = 128 * blockSize
 	r := newRig(t, "a")
-	write(t, r.from.Dir, "a", 5, 0o644)
-	to, err := r.from.openTree(r.from.Dir, "a", 0, false)
-	must(t, err)
-	defer to.root.Close()
-	paused := &try{End: r.to}
-	paused.spokeAt.Store(new(time.Now().Add(-longestPause)))
-	f := &incoming{entry: &wire.CopyFrame_Entry{Size: 5, Mode: 0o600}, to: to, partial: "partial", checkAwake: paused.checkAwake}
-	_, err = f.open()
-	must(t, err, to.root.Rename("partial", "a"), to.root.WriteFile("a", []byte("newer"), 0o644))
-	wrote, renamed := f.write(0, []byte("older")), errors.Join(to.root.WriteFile("partial", []byte("older"), 0o644), f.finish(0o077))
-	if data, _ := to.root.ReadFile("a"); wrote == nil || renamed == nil || string(data) != "newer" {
-		t.Errorf("the file has %q, after %v and %v", data, wrote, renamed)
+	write(t, r.from.Dir, "a", size, 0o644)
+	// These stand for a receiver that is paused just before a write, and just before it names the file.
+	var paused *os.File
+	r.after, r.at = size*3/4, func(cut func()) {
+		var err error
+		paused, err = os.OpenFile(r.partial(), os.O_WRONLY, 0)
+		must(t, err)
+		cut()
+	}
+	r.try()
+	defer paused.Close()
+	must(t, os.Rename(r.partial(), paused.Name()))
+	r.at = nil
+	if r.succeed(); r.sent.Load() > size*3/2 {
+		t.Errorf("%d bytes were sent for %d", r.sent.Load(), size)
+	}
+	must(t, os.WriteFile(r.to.Dir+"/a", []byte("newer"), 0o644))
+	_, _ = paused.WriteAt([]byte("older"), 0)
+	_ = os.Rename(paused.Name(), r.to.Dir+"/a")
+	if data, err := os.ReadFile(r.to.Dir + "/a"); string(data) != "newer" {
+		t.Errorf("the file has %.9q, and gives %v", data, err)
+	}
+}
+
+// partial returns the receiver's only one.
+func (r *rig) partial() string {
+	partials, _ := filepath.Glob(r.to.Dir + "/.tutti-*")
+	if len(partials) != 1 {
+		r.t.Fatalf("the partial files are %v", partials)
+	}
+	return partials[0]
+}
+
+// A receiver whose clock has stood still cannot tell that it has heard nothing for long.
+func TestAReceiverNamesNothingOnceItsSenderHasLeftTheTry(t *testing.T) {
+	r := newRig(t, "results").comingHome()
+	write(t, r.to.Dir, "results/file", 5, 0o644)
+	write(t, r.to.Dir, "results/link", 5, 0o644)
+	before := describe(t, r.to.Dir)
+	report := r.against(func(_ context.Context, raw []net.Conn) {
+		conns, err := greetAll(raw, r.from.Order)
+		must(t, err, conns[0].send(&wire.CopyFrame{Listed: &wire.CopyReport{}, Entries: []*wire.CopyFrame_Entry{
+			{Mode: uint32(fs.ModeDir | 0o755)}, {Name: []byte("file"), Mode: 0o644}, {Name: []byte("link"), Mode: uint32(fs.ModeSymlink), Target: []byte("file")},
+		}}))
+		time.Sleep(3 * silence)
+		for _, conn := range raw {
+			conn.Close()
+		}
+	})
+	after := describe(t, r.to.Dir)
+	if maps.DeleteFunc(after, func(name, _ string) bool { return isPartial(filepath.Base(name)) }); report.Finished || !maps.Equal(before, after) {
+		t.Errorf("the copy came to %v, and left %v", report, after)
 	}
 }
 
@@ -284,11 +324,7 @@ func TestADamagedPartialFileIsMended(t *testing.T) {
 	write(t, r.from.Dir, "a", 64*blockSize, 0o644)
 	r.after, r.at = 48*blockSize, func(cut func()) { cut() }
 	r.try()
-	partials, _ := filepath.Glob(r.to.Dir + "/.tutti-*")
-	if len(partials) != 1 {
-		t.Fatalf("the partial files are %v", partials)
-	}
-	must(t, os.WriteFile(partials[0], bytes.Repeat([]byte("x"), 9*blockSize+3), 0o600))
+	must(t, os.WriteFile(r.partial(), bytes.Repeat([]byte("x"), 9*blockSize+3), 0o600))
 	r.at = nil
 	r.succeed()
 }
@@ -395,7 +431,9 @@ func TestAFaultySenderWritesNothingOutsideTheNamedPath(t *testing.T) {
 				err = conns[0].send(&wire.CopyFrame{Entries: entries, Listed: &wire.CopyReport{}})
 			}
 			for frame := (&wire.CopyFrame{}); err == nil && !frame.Report.GetFinished(); {
-				frame, err = conns[0].receive()
+				if frame, err = conns[0].receive(); frame.Roll {
+					err = conns[0].send(frame)
+				}
 			}
 			for _, conn := range raw {
 				conn.Close()

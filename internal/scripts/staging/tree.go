@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"tutti/internal/contract/wire"
 )
 
@@ -36,6 +38,12 @@ func bare(err error) error {
 		return errno
 	}
 	return err
+}
+
+// hasRoom reports whether its disk has so many bytes free, or does not say.
+func (t *tree) hasRoom(bytes int64) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(t.root.Name(), &disk) != nil || disk.Blocks == 0 || uint64(bytes/disk.Frsize) <= disk.Bfree
 }
 
 // unopened returns a tree that is good only for blame.
