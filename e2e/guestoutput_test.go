@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,26 +9,34 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
-func TestOutputNamesTheGuestOfAHeldWorkflowThatItLeavesOut(t *testing.T) {
+func TestOutputReadsTheLastRunOfAHeldWorkflowAtAPartner(t *testing.T) {
 	t.Parallel()
 	home, host := newFacility(t, "inland", "ash", 0), newFacility(t, "coast", "petrel", 0)
 	join(home, host, time.Millisecond)
 	host.offer(home)
 	id := home.running(home.across(host, "sleep 60", "echo result; echo > written; sleep 60")).Summary.Id
 	host.read("written")
+	home.await(id, "the guest's file", func(job *tuttiv1.Job) bool { return job.Runs[1].Output != "" })
 	home.says(0, "scontrol", "requeuehold", fmt.Sprint(id))
 	home.await(id, "the hold", inState(tuttiv1.State_STATE_WAITING))
-	said := home.says(1, "tutti", "output", fmt.Sprint(id))
-	home.sh.shows(said, "coast/petrel")
-	t.Run("and cannot read it", func(t *testing.T) {
-		var wrong error
-		if !strings.Contains(said, "result") {
-			wrong = errors.New("the guest's output is missing")
-		}
-		knownbug.Expect(t, "T29-10", wrong)
+	home.sh.shows(home.says(0, "tutti", "output", fmt.Sprint(id)), "result")
+	must(home.client.Cancel(home.ctx, id))(t)
+	home.finish(id, tuttiv1.State_STATE_CANCELLED)
+	home.sh.shows(home.says(0, "tutti", "output", fmt.Sprint(id)), "result")
+}
+
+func TestOutputReadsTheLastRunOfAHeldJobOnItsNode(t *testing.T) {
+	forJobAndWorkflow(t, func(t *testing.T, others []string) {
+		s := newSite(t)
+		spec := s.spec(1, time.Hour, append([]string{"echo from the job; echo > written; " + untilEnd}, others...)...)
+		spec.Pieces[0].Script.Output = "log"
+		id := s.running(spec).Summary.Id
+		s.read("written")
+		s.says(0, "scontrol", "requeuehold", fmt.Sprint(id))
+		s.await(id, "its hold", func(job *tuttiv1.Job) bool { return job.Attempt-job.FalseStarts > 1 })
+		s.wantFrom(s.apart(s.visitor("output", "--only-piece=0", id)), 0, "from the job")
 	})
 }
 

@@ -115,7 +115,7 @@ func TestOneKeyMakesOneJobOnTheWholeSite(t *testing.T) {
 	}
 }
 
-func TestALocalFileThatASilentNodeCannotVouchForIsCalledSo(t *testing.T) {
+func TestOutputOfASilentNodeIsPrintedOnlyFromTheVeryFileThatItWrote(t *testing.T) {
 	s := newSite(t)
 	spec := s.spec(1, time.Hour, "echo from the job")
 	spec.Pieces[0].Script.Output = "log"
@@ -130,8 +130,11 @@ func TestALocalFileThatASilentNodeCannotVouchForIsCalledSo(t *testing.T) {
 	}
 	var said strings.Builder
 	cmd.Stderr = &said
-	if printed, err := cmd.Output(); err != nil || string(printed) != "stale\n" || !strings.Contains(said.String(), "the job's only if that folder is shared") {
+	if printed, err := cmd.Output(); err == nil || len(printed) > 0 || !strings.Contains(said.String(), "not known to be the file that the job wrote") {
 		t.Errorf("it printed %q, said %q, and gave %v", printed, said.String(), err)
+	}
+	if all, err := s.visitor("output", id).CombinedOutput(); err != nil || string(all) != "from the job\n" {
+		t.Errorf("with a shared folder it printed %q, and gave %v", all, err)
 	}
 }
 

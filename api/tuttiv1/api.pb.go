@@ -469,7 +469,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // By says what has a line of its own.
@@ -523,7 +523,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Partner_State int32
@@ -576,7 +576,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -2619,7 +2619,10 @@ type Job struct {
 	// their scripts for the owner or an admin, and the spec has the present choice.
 	Asked []*Piece `protobuf:"bytes,80,rep,name=asked,proto3" json:"asked,omitempty"`
 	// AskedLimit goes with it. It is the limit of those that have none of their own.
-	AskedLimit    float64 `protobuf:"fixed64,81,opt,name=asked_limit,json=askedLimit,proto3" json:"asked_limit,omitempty"`
+	AskedLimit float64 `protobuf:"fixed64,81,opt,name=asked_limit,json=askedLimit,proto3" json:"asked_limit,omitempty"`
+	// LastRuns says, for each piece of a job that has been requeued, where the last earlier attempt
+	// that opened files wrote them. Only the owner and admins see them.
+	LastRuns      []*PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2724,6 +2727,13 @@ func (x *Job) GetAskedLimit() float64 {
 	return 0
 }
 
+func (x *Job) GetLastRuns() []*PieceRun {
+	if x != nil {
+		return x.LastRuns
+	}
+	return nil
+}
+
 // PieceRun is one piece's part in the current attempt.
 type PieceRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2757,7 +2767,11 @@ type PieceRun struct {
 	// HostJob is the job's id at the partner whose cluster the piece is on.
 	HostJob uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
 	// Idle is how long it had nodes while it waited for its partners, on a Slurm cluster where Tutti has only a plain account.
-	Idle          float64 `protobuf:"fixed64,5600,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle float64 `protobuf:"fixed64,5600,opt,name=idle,proto3" json:"idle,omitempty"`
+	// Files has the identities of output and error. Only the owner and admins see them.
+	Files []*FileIdentity `protobuf:"bytes,8800,rep,name=files,proto3" json:"files,omitempty"`
+	// Cluster is set only in a job's last_runs.
+	Cluster       string `protobuf:"bytes,8801,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2918,74 @@ func (x *PieceRun) GetIdle() float64 {
 	return 0
 }
 
+func (x *PieceRun) GetFiles() []*FileIdentity {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *PieceRun) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+// FileIdentity tells a file from others with its name, on every machine that shares it.
+type FileIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// Born is in nanoseconds since 1970, or zero if the file system does not say.
+	Born          int64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileIdentity) Reset() {
+	*x = FileIdentity{}
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileIdentity) ProtoMessage() {}
+
+func (x *FileIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileIdentity.ProtoReflect.Descriptor instead.
+func (*FileIdentity) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FileIdentity) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *FileIdentity) GetBorn() int64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
 // Event is one entry of a job's history.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2929,7 +3011,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3023,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3036,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Event) GetAt() float64 {
@@ -3048,7 +3130,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3142,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3155,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -3124,7 +3206,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3218,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3231,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -3184,7 +3266,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3278,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3291,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -3235,7 +3317,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3329,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3342,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -3281,7 +3363,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3375,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3388,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RouteRequest) GetSpec() *JobSpec {
@@ -3341,7 +3423,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3435,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3448,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RouteResponse) GetScheduler() int32 {
@@ -3415,7 +3497,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3509,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3522,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetryRequest) GetId() uint64 {
@@ -3466,7 +3548,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3560,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3573,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetryResponse) GetJob() *Summary {
@@ -3510,7 +3592,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3604,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3617,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -3563,7 +3645,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3657,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3670,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -3644,7 +3726,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3738,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3751,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -3695,7 +3777,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3789,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3802,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -3753,7 +3835,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3847,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3860,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -3841,7 +3923,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3935,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3948,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -3895,7 +3977,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3989,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4002,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -3941,7 +4023,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4035,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4048,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -4009,7 +4091,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4103,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4116,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Details) GetId() uint64 {
@@ -4138,7 +4220,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4232,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4245,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Paths) GetDir() string {
@@ -4223,7 +4305,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4317,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4330,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -4281,7 +4363,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4375,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4388,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -4357,7 +4439,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4451,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4464,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -4501,7 +4583,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4595,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4608,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -4572,7 +4654,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4666,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4679,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -4709,7 +4791,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4803,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4816,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -4767,7 +4849,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4861,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4874,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -4832,7 +4914,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +4926,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +4939,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -4891,7 +4973,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4903,7 +4985,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4916,7 +4998,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -4995,7 +5077,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5089,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5102,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -5059,7 +5141,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5153,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5166,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EventsRequest) GetAfter() string {
@@ -5123,7 +5205,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5135,7 +5217,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5148,7 +5230,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EventsResponse) GetEvents() []*JobEvent {
@@ -5205,7 +5287,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5299,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5312,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *JobEvent) GetNumber() uint64 {
@@ -5325,7 +5407,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5419,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5432,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -5392,7 +5474,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +5486,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,7 +5499,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -5472,7 +5554,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5566,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5497,7 +5579,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -5521,7 +5603,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5615,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5628,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -5592,7 +5674,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5604,7 +5686,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5617,7 +5699,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 type NodesResponse struct {
@@ -5645,7 +5727,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5739,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5752,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5752,7 +5834,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +5846,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5777,7 +5859,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -5863,7 +5945,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5957,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +5970,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -5941,7 +6023,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6035,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6048,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -5985,7 +6067,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5997,7 +6079,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6010,7 +6092,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Window) GetName() string {
@@ -6061,7 +6143,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6155,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6168,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -6120,7 +6202,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6214,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6227,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -6181,7 +6263,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6193,7 +6275,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6206,7 +6288,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Reservation) GetName() string {
@@ -6302,7 +6384,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6396,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6409,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -6390,7 +6472,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6402,7 +6484,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6415,7 +6497,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -6443,7 +6525,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +6537,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +6550,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -6562,7 +6644,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6574,7 +6656,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6587,7 +6669,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -6610,7 +6692,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6622,7 +6704,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6635,7 +6717,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -6675,7 +6757,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6687,7 +6769,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6700,7 +6782,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6776,7 +6858,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6788,7 +6870,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6801,7 +6883,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -6868,7 +6950,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6880,7 +6962,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6893,7 +6975,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Partner) GetName() string {
@@ -6969,7 +7051,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6981,7 +7063,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6994,7 +7076,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -7033,7 +7115,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7045,7 +7127,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7058,7 +7140,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -7178,7 +7260,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7190,7 +7272,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7203,7 +7285,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -7264,7 +7346,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7276,7 +7358,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7289,7 +7371,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -7308,7 +7390,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7320,7 +7402,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7333,7 +7415,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -7360,7 +7442,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7372,7 +7454,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7385,7 +7467,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Standing) GetAccount() string {
@@ -7444,7 +7526,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7456,7 +7538,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7469,7 +7551,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -7514,7 +7596,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7526,7 +7608,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7539,7 +7621,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -7582,7 +7664,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7594,7 +7676,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7645,7 +7727,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7657,7 +7739,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7670,7 +7752,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -7721,7 +7803,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7733,7 +7815,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7746,7 +7828,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -7788,7 +7870,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7800,7 +7882,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7813,7 +7895,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -7842,7 +7924,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7854,7 +7936,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7867,7 +7949,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -7904,7 +7986,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7916,7 +7998,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7929,7 +8011,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -7966,7 +8048,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7978,7 +8060,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7991,7 +8073,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -8231,7 +8313,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06latest\x18\x02 \x01(\x01R\x06latest\"C\n" +
 	"\bPieceUse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
-	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\xe4\x02\n" +
+	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\x96\x03\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -8243,7 +8325,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
 	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\x12\x1f\n" +
 	"\vasked_limit\x18Q \x01(\x01R\n" +
-	"askedLimit\"\xcb\x03\n" +
+	"askedLimit\x120\n" +
+	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\"\x95\x04\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -8261,8 +8344,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12\x1a\n" +
 	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJob\x12\x13\n" +
-	"\x04idle\x18\xe0+ \x01(\x01R\x04idleB\x0f\n" +
-	"\r_node_seconds\"\xee\x01\n" +
+	"\x04idle\x18\xe0+ \x01(\x01R\x04idle\x12-\n" +
+	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12\x19\n" +
+	"\acluster\x18\xe1D \x01(\tR\aclusterB\x0f\n" +
+	"\r_node_seconds\"8\n" +
+	"\fFileIdentity\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x03R\x04born\"\xee\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -8756,7 +8844,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -8786,75 +8874,76 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*PieceUse)(nil),                   // 25: tutti.v1.PieceUse
 	(*Job)(nil),                        // 26: tutti.v1.Job
 	(*PieceRun)(nil),                   // 27: tutti.v1.PieceRun
-	(*Event)(nil),                      // 28: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 29: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 30: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 31: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 32: tutti.v1.SubmitBatchResponse
-	(*RouteRequest)(nil),               // 33: tutti.v1.RouteRequest
-	(*RouteResponse)(nil),              // 34: tutti.v1.RouteResponse
-	(*RetryRequest)(nil),               // 35: tutti.v1.RetryRequest
-	(*RetryResponse)(nil),              // 36: tutti.v1.RetryResponse
-	(*PlanRequest)(nil),                // 37: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 38: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 39: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 40: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 41: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 42: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 43: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 44: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 45: tutti.v1.Details
-	(*Paths)(nil),                      // 46: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 47: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 48: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 49: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 50: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 51: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 52: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 53: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 54: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 55: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 56: tutti.v1.HistoryResponse
-	(*EventsRequest)(nil),              // 57: tutti.v1.EventsRequest
-	(*EventsResponse)(nil),             // 58: tutti.v1.EventsResponse
-	(*JobEvent)(nil),                   // 59: tutti.v1.JobEvent
-	(*Expired)(nil),                    // 60: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 61: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 62: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 63: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 64: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 65: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 66: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 67: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 68: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 69: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 70: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 71: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 72: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 73: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 74: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 75: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 76: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 77: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 78: tutti.v1.Offer
-	(*Terms)(nil),                      // 79: tutti.v1.Terms
-	(*Partner)(nil),                    // 80: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 81: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 82: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 83: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 84: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 85: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 86: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 87: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 88: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 89: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 90: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 91: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 92: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 93: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 94: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 95: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 96: tutti.v1.Terms.Cluster
+	(*FileIdentity)(nil),               // 28: tutti.v1.FileIdentity
+	(*Event)(nil),                      // 29: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 30: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 31: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 32: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 33: tutti.v1.SubmitBatchResponse
+	(*RouteRequest)(nil),               // 34: tutti.v1.RouteRequest
+	(*RouteResponse)(nil),              // 35: tutti.v1.RouteResponse
+	(*RetryRequest)(nil),               // 36: tutti.v1.RetryRequest
+	(*RetryResponse)(nil),              // 37: tutti.v1.RetryResponse
+	(*PlanRequest)(nil),                // 38: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 39: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 40: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 41: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 42: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 43: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 44: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 45: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 46: tutti.v1.Details
+	(*Paths)(nil),                      // 47: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 48: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 49: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 50: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 51: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 52: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 53: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 54: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 55: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 56: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 57: tutti.v1.HistoryResponse
+	(*EventsRequest)(nil),              // 58: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 59: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 60: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 61: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 62: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 63: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 64: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 65: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 66: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 67: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 68: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 69: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 70: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 71: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 72: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 73: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 74: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 75: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 76: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 77: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 78: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 79: tutti.v1.Offer
+	(*Terms)(nil),                      // 80: tutti.v1.Terms
+	(*Partner)(nil),                    // 81: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 82: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 83: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 84: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 85: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 86: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 87: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 88: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 89: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 90: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 91: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 92: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 93: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 94: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 95: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 96: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 97: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -8868,7 +8957,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	89,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	90,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
 	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
@@ -8883,124 +8972,126 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	20,  // 23: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
 	9,   // 24: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
 	27,  // 25: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	28,  // 26: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	29,  // 26: tutti.v1.Job.history:type_name -> tutti.v1.Event
 	14,  // 27: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	2,   // 28: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	9,   // 29: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 30: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	9,   // 31: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	90,  // 32: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	9,   // 33: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 34: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
-	9,   // 35: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	3,   // 36: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	24,  // 37: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	26,  // 38: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	20,  // 39: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	60,  // 40: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	45,  // 41: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	60,  // 42: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	14,  // 43: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	46,  // 44: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	11,  // 45: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	12,  // 46: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	12,  // 47: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	20,  // 48: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	2,   // 49: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13,  // 50: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	13,  // 51: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	20,  // 52: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	6,   // 53: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	20,  // 54: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	91,  // 55: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	16,  // 56: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	20,  // 57: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	20,  // 58: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	59,  // 59: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
-	2,   // 60: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 61: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	63,  // 62: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	66,  // 63: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	69,  // 64: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	66,  // 65: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	92,  // 66: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 67: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	69,  // 68: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 69: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	93,  // 70: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	94,  // 71: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	72,  // 72: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	72,  // 73: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	77,  // 74: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	78,  // 75: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	80,  // 76: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	95,  // 77: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	96,  // 78: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 79: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	77,  // 80: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	79,  // 81: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	78,  // 82: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	83,  // 83: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 84: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	86,  // 85: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 86: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 87: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	60,  // 88: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	60,  // 89: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 90: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	29,  // 91: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	31,  // 92: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	33,  // 93: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
-	35,  // 94: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
-	37,  // 95: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	39,  // 96: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	41,  // 97: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	43,  // 98: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	47,  // 99: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	81,  // 100: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	84,  // 101: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	49,  // 102: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	51,  // 103: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	53,  // 104: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	87,  // 105: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	55,  // 106: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	57,  // 107: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
-	57,  // 108: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
-	61,  // 109: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	64,  // 110: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	67,  // 111: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	70,  // 112: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	75,  // 113: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	73,  // 114: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	30,  // 115: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	32,  // 116: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	34,  // 117: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
-	36,  // 118: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
-	38,  // 119: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	40,  // 120: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	42,  // 121: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	44,  // 122: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	48,  // 123: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	82,  // 124: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	85,  // 125: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	50,  // 126: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	52,  // 127: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	54,  // 128: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	88,  // 129: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	56,  // 130: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	58,  // 131: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
-	58,  // 132: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
-	62,  // 133: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	65,  // 134: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	68,  // 135: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	71,  // 136: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	76,  // 137: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	74,  // 138: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	115, // [115:139] is the sub-list for method output_type
-	91,  // [91:115] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	27,  // 28: tutti.v1.Job.last_runs:type_name -> tutti.v1.PieceRun
+	2,   // 29: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	28,  // 30: tutti.v1.PieceRun.files:type_name -> tutti.v1.FileIdentity
+	9,   // 31: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 32: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	9,   // 33: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	91,  // 34: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 35: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 36: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
+	9,   // 37: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 38: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	24,  // 39: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	26,  // 40: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 41: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	61,  // 42: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	46,  // 43: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	61,  // 44: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 45: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	47,  // 46: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 47: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 48: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 49: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 50: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 51: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 52: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 53: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 54: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 55: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 56: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	92,  // 57: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 58: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 59: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 60: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	60,  // 61: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 62: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 63: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	64,  // 64: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	67,  // 65: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	70,  // 66: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	67,  // 67: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	93,  // 68: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 69: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	70,  // 70: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 71: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	94,  // 72: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	95,  // 73: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	73,  // 74: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	73,  // 75: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	78,  // 76: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	79,  // 77: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	81,  // 78: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	96,  // 79: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	97,  // 80: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 81: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	78,  // 82: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	80,  // 83: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	79,  // 84: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	84,  // 85: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 86: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	87,  // 87: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 88: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 89: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	61,  // 90: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	61,  // 91: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 92: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	30,  // 93: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	32,  // 94: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	34,  // 95: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
+	36,  // 96: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
+	38,  // 97: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	40,  // 98: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	42,  // 99: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	44,  // 100: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	48,  // 101: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	82,  // 102: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	85,  // 103: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	50,  // 104: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	52,  // 105: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	54,  // 106: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	88,  // 107: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	56,  // 108: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	58,  // 109: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	58,  // 110: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	62,  // 111: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	65,  // 112: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	68,  // 113: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	71,  // 114: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	76,  // 115: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	74,  // 116: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	31,  // 117: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	33,  // 118: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	35,  // 119: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
+	37,  // 120: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
+	39,  // 121: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	41,  // 122: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	43,  // 123: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	45,  // 124: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	49,  // 125: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	83,  // 126: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	86,  // 127: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	51,  // 128: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	53,  // 129: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	55,  // 130: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	89,  // 131: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	57,  // 132: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	59,  // 133: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	59,  // 134: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	63,  // 135: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	66,  // 136: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	69,  // 137: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	72,  // 138: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	77,  // 139: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	75,  // 140: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	117, // [117:141] is the sub-list for method output_type
+	93,  // [93:117] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -9011,15 +9102,15 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[64].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[65].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[66].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[67].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -9031,7 +9122,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   88,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

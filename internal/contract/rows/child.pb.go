@@ -563,7 +563,9 @@ type ChildJob struct {
 	Reason string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// History leaves out the submission.
 	History []*tuttiv1.Event `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
-	Ticket  *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// LastRuns is as in the API.
+	LastRuns []*tuttiv1.PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
+	Ticket   *Ticket             `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// NodeSeconds is what earlier attempts used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
@@ -696,6 +698,13 @@ func (x *ChildJob) GetReason() string {
 func (x *ChildJob) GetHistory() []*tuttiv1.Event {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *ChildJob) GetLastRuns() []*tuttiv1.PieceRun {
+	if x != nil {
+		return x.LastRuns
 	}
 	return nil
 }
@@ -1561,7 +1570,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xeb\x06\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x9d\a\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1575,7 +1584,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05ended\x18\t \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
+	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x120\n" +
+	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1a\n" +
@@ -1696,15 +1706,16 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*tuttiv1.JobSpec)(nil),       // 16: tutti.v1.JobSpec
 	(tuttiv1.State)(0),            // 17: tutti.v1.State
 	(*tuttiv1.Event)(nil),         // 18: tutti.v1.Event
-	(*Ticket)(nil),                // 19: tutti.rows.Ticket
-	(*tuttiv1.Correction)(nil),    // 20: tutti.v1.Correction
-	(*Preparation)(nil),           // 21: tutti.rows.Preparation
-	(*wire.Part)(nil),             // 22: tutti.wire.Part
-	(*wire.Task)(nil),             // 23: tutti.wire.Task
-	(*wire.Hope)(nil),             // 24: tutti.wire.Hope
-	(*wire.Room)(nil),             // 25: tutti.wire.Room
-	(*wire.Payer)(nil),            // 26: tutti.wire.Payer
-	(*wire.Reserved)(nil),         // 27: tutti.wire.Reserved
+	(*tuttiv1.PieceRun)(nil),      // 19: tutti.v1.PieceRun
+	(*Ticket)(nil),                // 20: tutti.rows.Ticket
+	(*tuttiv1.Correction)(nil),    // 21: tutti.v1.Correction
+	(*Preparation)(nil),           // 22: tutti.rows.Preparation
+	(*wire.Part)(nil),             // 23: tutti.wire.Part
+	(*wire.Task)(nil),             // 24: tutti.wire.Task
+	(*wire.Hope)(nil),             // 25: tutti.wire.Hope
+	(*wire.Room)(nil),             // 26: tutti.wire.Room
+	(*wire.Payer)(nil),            // 27: tutti.wire.Payer
+	(*wire.Reserved)(nil),         // 28: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1717,29 +1728,30 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	17, // 7: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
 	15, // 8: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
 	18, // 9: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	19, // 10: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	3,  // 11: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	20, // 12: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	21, // 13: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
-	22, // 14: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 15: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	22, // 16: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	23, // 17: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	12, // 18: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	12, // 19: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 20: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	12, // 21: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	24, // 22: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	15, // 23: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
-	25, // 24: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	26, // 25: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
-	27, // 26: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	13, // 27: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 10: tutti.rows.ChildJob.last_runs:type_name -> tutti.v1.PieceRun
+	20, // 11: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	3,  // 12: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
+	21, // 13: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	22, // 14: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	23, // 15: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 16: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	23, // 17: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	24, // 18: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	12, // 19: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	12, // 20: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 21: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	12, // 22: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	25, // 23: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	15, // 24: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
+	26, // 25: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	27, // 26: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
+	28, // 27: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	13, // 28: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

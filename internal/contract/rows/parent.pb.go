@@ -373,7 +373,9 @@ type ParentProgress struct {
 	ShownStart int64            `protobuf:"varint,13,opt,name=shown_start,json=shownStart,proto3" json:"shown_start,omitempty"`
 	Reason     string           `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
 	History    []*tuttiv1.Event `protobuf:"bytes,15,rep,name=history,proto3" json:"history,omitempty"`
-	Ticket     *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// LastRuns is as in the API.
+	LastRuns []*tuttiv1.PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
+	Ticket   *Ticket             `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Priority replaces the submission's, if an admin has set it since.
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Limit does the same for the time limit, unless it is zero.
@@ -582,6 +584,13 @@ func (x *ParentProgress) GetReason() string {
 func (x *ParentProgress) GetHistory() []*tuttiv1.Event {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetLastRuns() []*tuttiv1.PieceRun {
+	if x != nil {
+		return x.LastRuns
 	}
 	return nil
 }
@@ -1461,7 +1470,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xdc\f\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x8e\r\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x1b\n" +
@@ -1486,7 +1495,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\vshown_start\x18\r \x01(\x03R\n" +
 	"shownStart\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
+	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x120\n" +
+	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18< \x01(\x01R\x05limit\x12\"\n" +
@@ -1613,14 +1623,15 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*wire.NodeList)(nil),          // 14: tutti.wire.NodeList
 	(tuttiv1.State)(0),             // 15: tutti.v1.State
 	(*tuttiv1.Event)(nil),          // 16: tutti.v1.Event
-	(*Ticket)(nil),                 // 17: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 18: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 19: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 20: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 21: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 22: tutti.wire.RunStatus
-	(*tuttiv1.Reservation)(nil),    // 23: tutti.v1.Reservation
-	(*wire.Payer)(nil),             // 24: tutti.wire.Payer
+	(*tuttiv1.PieceRun)(nil),       // 17: tutti.v1.PieceRun
+	(*Ticket)(nil),                 // 18: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 19: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 20: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 21: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 22: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 23: tutti.wire.RunStatus
+	(*tuttiv1.Reservation)(nil),    // 24: tutti.v1.Reservation
+	(*wire.Payer)(nil),             // 25: tutti.wire.Payer
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	2,  // 0: tutti.rows.ParentCounter.fences:type_name -> tutti.rows.ParentFence
@@ -1630,25 +1641,26 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	12, // 4: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
 	15, // 5: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
 	16, // 6: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	17, // 7: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	18, // 8: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	19, // 9: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	20, // 10: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	21, // 11: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	19, // 12: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	22, // 13: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
-	17, // 14: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	15, // 15: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	22, // 16: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	20, // 17: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	23, // 18: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	15, // 19: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	24, // 20: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 7: tutti.rows.ParentProgress.last_runs:type_name -> tutti.v1.PieceRun
+	18, // 8: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	19, // 9: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	20, // 10: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	21, // 11: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	22, // 12: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	20, // 13: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	23, // 14: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
+	18, // 15: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	15, // 16: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	23, // 17: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	21, // 18: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	24, // 19: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	15, // 20: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	25, // 21: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	tuttiv1 "tutti/api/tuttiv1"
 	unsafe "unsafe"
 )
 
@@ -3489,6 +3490,8 @@ type ShareState struct {
 	Endpoint *Endpoint `protobuf:"bytes,13,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// Error names the file for standard error, if it has its own.
 	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	// Files has the identities of output and error.
+	Files []*tuttiv1.FileIdentity `protobuf:"bytes,8800,rep,name=files,proto3" json:"files,omitempty"`
 	// Port is the one that was found when the share was armed, or zero.
 	Port int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	// Told is a digest of the node lists with which a script started, or zero.
@@ -3689,6 +3692,13 @@ func (x *ShareState) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ShareState) GetFiles() []*tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Files
+	}
+	return nil
 }
 
 func (x *ShareState) GetPort() int32 {
@@ -4117,7 +4127,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/arbiter.proto\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\x81\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x18tutti/wire/arbiter.proto\x1a\x15tutti/wire/link.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x18tutti/wire/staging.proto\x1a\x16tutti/wire/visit.proto\"\x81\n" +
 	"\n" +
 	"\aToAgent\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12(\n" +
@@ -4390,7 +4400,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xf7\v\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xa6\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4407,7 +4417,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x120\n" +
 	"\bendpoint\x18\r \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
-	"\x05error\x18\x0e \x01(\tR\x05error\x12\x12\n" +
+	"\x05error\x18\x0e \x01(\tR\x05error\x12-\n" +
+	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
@@ -4485,64 +4496,65 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(NodeStep)(0),         // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
-	(*RenewStageIns)(nil), // 5: tutti.wire.RenewStageIns
-	(*ScriptPart)(nil),    // 6: tutti.wire.ScriptPart
-	(*DismissNodes)(nil),  // 7: tutti.wire.DismissNodes
-	(*RunEpilogs)(nil),    // 8: tutti.wire.RunEpilogs
-	(*NodeSteps)(nil),     // 9: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),  // 10: tutti.wire.NodePrograms
-	(*Chore)(nil),         // 11: tutti.wire.Chore
-	(*ChoreTime)(nil),     // 12: tutti.wire.ChoreTime
-	(*ArmShare)(nil),      // 13: tutti.wire.ArmShare
-	(*Window)(nil),        // 14: tutti.wire.Window
-	(*StartShare)(nil),    // 15: tutti.wire.StartShare
-	(*StartLabel)(nil),    // 16: tutti.wire.StartLabel
-	(*LastOrder)(nil),     // 17: tutti.wire.LastOrder
-	(*Setting)(nil),       // 18: tutti.wire.Setting
-	(*Slices)(nil),        // 19: tutti.wire.Slices
-	(*Endpoint)(nil),      // 20: tutti.wire.Endpoint
-	(*Roster)(nil),        // 21: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 22: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),  // 23: tutti.wire.ProlongShare
-	(*RenewFences)(nil),   // 24: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 25: tutti.wire.Renewal
-	(*KillShare)(nil),     // 26: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 27: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 28: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 29: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 30: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 31: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 32: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 33: tutti.wire.Checked
-	(*Receipt)(nil),       // 34: tutti.wire.Receipt
-	(*Knock)(nil),         // 35: tutti.wire.Knock
-	(*SignalShare)(nil),   // 36: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 37: tutti.wire.CueShare
-	(*Greeting)(nil),      // 38: tutti.wire.Greeting
-	(*ShareState)(nil),    // 39: tutti.wire.ShareState
-	(*Shed)(nil),          // 40: tutti.wire.Shed
-	(*Progress)(nil),      // 41: tutti.wire.Progress
-	(*Checked_Turn)(nil),  // 42: tutti.wire.Checked.Turn
-	(*Poll)(nil),          // 43: tutti.wire.Poll
-	(*Visit)(nil),         // 44: tutti.wire.Visit
-	(*CopyOrder)(nil),     // 45: tutti.wire.CopyOrder
-	(*Task)(nil),          // 46: tutti.wire.Task
-	(*ShortFence)(nil),    // 47: tutti.wire.ShortFence
-	(*StartedKey)(nil),    // 48: tutti.wire.StartedKey
-	(*Meeting)(nil),       // 49: tutti.wire.Meeting
-	(*NodeList)(nil),      // 50: tutti.wire.NodeList
-	(*Place)(nil),         // 51: tutti.wire.Place
-	(Outcome)(0),          // 52: tutti.wire.Outcome
-	(*Reach)(nil),         // 53: tutti.wire.Reach
-	(*CopyReport)(nil),    // 54: tutti.wire.CopyReport
-	(*Signals)(nil),       // 55: tutti.wire.Signals
-	(*End)(nil),           // 56: tutti.wire.End
-	(Wish)(0),             // 57: tutti.wire.Wish
+	(NodeStep)(0),                // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),              // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0),        // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),              // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),         // 4: tutti.wire.PrepareNodes
+	(*RenewStageIns)(nil),        // 5: tutti.wire.RenewStageIns
+	(*ScriptPart)(nil),           // 6: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),         // 7: tutti.wire.DismissNodes
+	(*RunEpilogs)(nil),           // 8: tutti.wire.RunEpilogs
+	(*NodeSteps)(nil),            // 9: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),         // 10: tutti.wire.NodePrograms
+	(*Chore)(nil),                // 11: tutti.wire.Chore
+	(*ChoreTime)(nil),            // 12: tutti.wire.ChoreTime
+	(*ArmShare)(nil),             // 13: tutti.wire.ArmShare
+	(*Window)(nil),               // 14: tutti.wire.Window
+	(*StartShare)(nil),           // 15: tutti.wire.StartShare
+	(*StartLabel)(nil),           // 16: tutti.wire.StartLabel
+	(*LastOrder)(nil),            // 17: tutti.wire.LastOrder
+	(*Setting)(nil),              // 18: tutti.wire.Setting
+	(*Slices)(nil),               // 19: tutti.wire.Slices
+	(*Endpoint)(nil),             // 20: tutti.wire.Endpoint
+	(*Roster)(nil),               // 21: tutti.wire.Roster
+	(*ExtendShare)(nil),          // 22: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),         // 23: tutti.wire.ProlongShare
+	(*RenewFences)(nil),          // 24: tutti.wire.RenewFences
+	(*Renewal)(nil),              // 25: tutti.wire.Renewal
+	(*KillShare)(nil),            // 26: tutti.wire.KillShare
+	(*ForgetShares)(nil),         // 27: tutti.wire.ForgetShares
+	(*ReadClock)(nil),            // 28: tutti.wire.ReadClock
+	(*FromAgent)(nil),            // 29: tutti.wire.FromAgent
+	(*Trouble)(nil),              // 30: tutti.wire.Trouble
+	(*TroublesSaved)(nil),        // 31: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),         // 32: tutti.wire.CheckMachine
+	(*Checked)(nil),              // 33: tutti.wire.Checked
+	(*Receipt)(nil),              // 34: tutti.wire.Receipt
+	(*Knock)(nil),                // 35: tutti.wire.Knock
+	(*SignalShare)(nil),          // 36: tutti.wire.SignalShare
+	(*CueShare)(nil),             // 37: tutti.wire.CueShare
+	(*Greeting)(nil),             // 38: tutti.wire.Greeting
+	(*ShareState)(nil),           // 39: tutti.wire.ShareState
+	(*Shed)(nil),                 // 40: tutti.wire.Shed
+	(*Progress)(nil),             // 41: tutti.wire.Progress
+	(*Checked_Turn)(nil),         // 42: tutti.wire.Checked.Turn
+	(*Poll)(nil),                 // 43: tutti.wire.Poll
+	(*Visit)(nil),                // 44: tutti.wire.Visit
+	(*CopyOrder)(nil),            // 45: tutti.wire.CopyOrder
+	(*Task)(nil),                 // 46: tutti.wire.Task
+	(*ShortFence)(nil),           // 47: tutti.wire.ShortFence
+	(*StartedKey)(nil),           // 48: tutti.wire.StartedKey
+	(*Meeting)(nil),              // 49: tutti.wire.Meeting
+	(*NodeList)(nil),             // 50: tutti.wire.NodeList
+	(*Place)(nil),                // 51: tutti.wire.Place
+	(Outcome)(0),                 // 52: tutti.wire.Outcome
+	(*Reach)(nil),                // 53: tutti.wire.Reach
+	(*CopyReport)(nil),           // 54: tutti.wire.CopyReport
+	(*Signals)(nil),              // 55: tutti.wire.Signals
+	(*tuttiv1.FileIdentity)(nil), // 56: tutti.v1.FileIdentity
+	(*End)(nil),                  // 57: tutti.wire.End
+	(Wish)(0),                    // 58: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -4615,15 +4627,16 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 67: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
 	52, // 68: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
 	20, // 69: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	56, // 70: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	40, // 71: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	57, // 72: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	16, // 73: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	56, // 70: tutti.wire.ShareState.files:type_name -> tutti.v1.FileIdentity
+	57, // 71: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	40, // 72: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	58, // 73: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	16, // 74: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

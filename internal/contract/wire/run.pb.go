@@ -989,6 +989,8 @@ type RunStatus struct {
 	// Detail explains a failure to launch or a lost node.
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	Error  string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
+	// Files has the identities of output and error.
+	Files []*tuttiv1.FileIdentity `protobuf:"bytes,8800,rep,name=files,proto3" json:"files,omitempty"`
 	// ScriptEnded is when a piece's script ended. After an outage, its other nodes may have
 	// stood by for it for much longer.
 	ScriptEnded int64 `protobuf:"varint,12,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
@@ -1209,6 +1211,13 @@ func (x *RunStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *RunStatus) GetFiles() []*tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Files
+	}
+	return nil
 }
 
 func (x *RunStatus) GetScriptEnded() int64 {
@@ -1768,7 +1777,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xea\v\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x99\f\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1787,7 +1796,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x14\n" +
-	"\x05error\x18\v \x01(\tR\x05error\x12!\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12-\n" +
+	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12!\n" +
 	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x12\n" +
 	"\x04port\x18\x14 \x01(\x05R\x04port\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
@@ -1878,25 +1888,26 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_wire_run_proto_goTypes = []any{
-	(Outcome)(0),            // 0: tutti.wire.Outcome
-	(Basis)(0),              // 1: tutti.wire.Basis
-	(Wish)(0),               // 2: tutti.wire.Wish
-	(*Task)(nil),            // 3: tutti.wire.Task
-	(*Readiness)(nil),       // 4: tutti.wire.Readiness
-	(*Signals)(nil),         // 5: tutti.wire.Signals
-	(*Meeting)(nil),         // 6: tutti.wire.Meeting
-	(*NodeList)(nil),        // 7: tutti.wire.NodeList
-	(*End)(nil),             // 8: tutti.wire.End
-	(*RunStatus)(nil),       // 9: tutti.wire.RunStatus
-	(*Silence)(nil),         // 10: tutti.wire.Silence
-	(*Changes)(nil),         // 11: tutti.wire.Changes
-	(*Signals_Streak)(nil),  // 12: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 13: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 14: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 15: tutti.v1.Warning
-	(tuttiv1.NodeLoss)(0),   // 16: tutti.v1.NodeLoss
-	(*tuttiv1.Signal)(nil),  // 17: tutti.v1.Signal
-	(*tuttiv1.Event)(nil),   // 18: tutti.v1.Event
+	(Outcome)(0),                 // 0: tutti.wire.Outcome
+	(Basis)(0),                   // 1: tutti.wire.Basis
+	(Wish)(0),                    // 2: tutti.wire.Wish
+	(*Task)(nil),                 // 3: tutti.wire.Task
+	(*Readiness)(nil),            // 4: tutti.wire.Readiness
+	(*Signals)(nil),              // 5: tutti.wire.Signals
+	(*Meeting)(nil),              // 6: tutti.wire.Meeting
+	(*NodeList)(nil),             // 7: tutti.wire.NodeList
+	(*End)(nil),                  // 8: tutti.wire.End
+	(*RunStatus)(nil),            // 9: tutti.wire.RunStatus
+	(*Silence)(nil),              // 10: tutti.wire.Silence
+	(*Changes)(nil),              // 11: tutti.wire.Changes
+	(*Signals_Streak)(nil),       // 12: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),       // 13: tutti.v1.Script
+	(*tuttiv1.Array)(nil),        // 14: tutti.v1.Array
+	(*tuttiv1.Warning)(nil),      // 15: tutti.v1.Warning
+	(tuttiv1.NodeLoss)(0),        // 16: tutti.v1.NodeLoss
+	(*tuttiv1.Signal)(nil),       // 17: tutti.v1.Signal
+	(*tuttiv1.FileIdentity)(nil), // 18: tutti.v1.FileIdentity
+	(*tuttiv1.Event)(nil),        // 19: tutti.v1.Event
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
@@ -1909,20 +1920,21 @@ var file_tutti_wire_run_proto_depIdxs = []int32{
 	7,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
 	0,  // 8: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
 	0,  // 9: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	10, // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	8,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	1,  // 12: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
-	0,  // 13: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
-	11, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
-	2,  // 15: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
-	18, // 16: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
-	8,  // 17: tutti.wire.Changes.loss:type_name -> tutti.wire.End
-	17, // 18: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 10: tutti.wire.RunStatus.files:type_name -> tutti.v1.FileIdentity
+	10, // 11: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	8,  // 12: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 13: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	0,  // 14: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
+	11, // 15: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
+	2,  // 16: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
+	19, // 17: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
+	8,  // 18: tutti.wire.Changes.loss:type_name -> tutti.wire.End
+	17, // 19: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }

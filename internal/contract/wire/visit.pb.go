@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	tuttiv1 "tutti/api/tuttiv1"
 	unsafe "unsafe"
 )
 
@@ -34,6 +35,8 @@ type Visit struct {
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	// Files are those that may be read. Without any, the visit is for a command.
 	Files []string `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
+	// Identities are theirs, if the run has told them.
+	Identities []*tuttiv1.FileIdentity `protobuf:"bytes,8800,rep,name=identities,proto3" json:"identities,omitempty"`
 	// Agent is the node's, on a cluster that has them.
 	Agent int32 `protobuf:"varint,8,opt,name=agent,proto3" json:"agent,omitempty"`
 	// Abroad and partner are those of the node's passage.
@@ -122,6 +125,13 @@ func (x *Visit) GetToken() string {
 func (x *Visit) GetFiles() []string {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *Visit) GetIdentities() []*tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Identities
 	}
 	return nil
 }
@@ -457,7 +467,7 @@ var File_tutti_wire_visit_proto protoreflect.FileDescriptor
 const file_tutti_wire_visit_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/visit.proto\x12\n" +
-	"tutti.wire\"\xac\x02\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xe5\x02\n" +
 	"\x05Visit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x05R\x05piece\x12\x18\n" +
@@ -465,7 +475,10 @@ const file_tutti_wire_visit_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x14\n" +
-	"\x05files\x18\a \x03(\tR\x05files\x12\x14\n" +
+	"\x05files\x18\a \x03(\tR\x05files\x127\n" +
+	"\n" +
+	"identities\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\n" +
+	"identities\x12\x14\n" +
 	"\x05agent\x18\b \x01(\x05R\x05agent\x12\x17\n" +
 	"\x06abroad\x18\xd8\x04 \x01(\bR\x06abroad\x12\x19\n" +
 	"\apartner\x18\xd9\x04 \x01(\x05R\apartner\x12\x1a\n" +
@@ -507,20 +520,22 @@ func file_tutti_wire_visit_proto_rawDescGZIP() []byte {
 
 var file_tutti_wire_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_visit_proto_goTypes = []any{
-	(*Visit)(nil),    // 0: tutti.wire.Visit
-	(*Passage)(nil),  // 1: tutti.wire.Passage
-	(*Hail)(nil),     // 2: tutti.wire.Hail
-	(*ReadFile)(nil), // 3: tutti.wire.ReadFile
-	(*FileRead)(nil), // 4: tutti.wire.FileRead
+	(*Visit)(nil),                // 0: tutti.wire.Visit
+	(*Passage)(nil),              // 1: tutti.wire.Passage
+	(*Hail)(nil),                 // 2: tutti.wire.Hail
+	(*ReadFile)(nil),             // 3: tutti.wire.ReadFile
+	(*FileRead)(nil),             // 4: tutti.wire.FileRead
+	(*tuttiv1.FileIdentity)(nil), // 5: tutti.v1.FileIdentity
 }
 var file_tutti_wire_visit_proto_depIdxs = []int32{
-	2, // 0: tutti.wire.Visit.hail:type_name -> tutti.wire.Hail
-	2, // 1: tutti.wire.Passage.hail:type_name -> tutti.wire.Hail
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: tutti.wire.Visit.identities:type_name -> tutti.v1.FileIdentity
+	2, // 1: tutti.wire.Visit.hail:type_name -> tutti.wire.Hail
+	2, // 2: tutti.wire.Passage.hail:type_name -> tutti.wire.Hail
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_visit_proto_init() }

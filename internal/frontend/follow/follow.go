@@ -1,5 +1,5 @@
 // Package follow prints the output files of jobs. The schedulers say which files they are, and
-// it reads each on this machine if it is there, or else on the job's node.
+// it reads each on this machine if that very file is there, or else on the job's node.
 package follow
 
 import (
@@ -54,10 +54,7 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	rounds := make(chan news, 2) // There is room for what is under way when Print returns.
 	go ask(ctx, c, r, rounds)
 	p := &printer{Request: r, me: c.User(), byPath: map[location]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
-	mute := map[string]bool{}
 	p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
-		f.compare(context.WithoutCancel(ctx), c, mute)
-		f.doubt(r.Note)
 		return f.read(context.WithoutCancel(ctx), c, buffer, offset) // Each read has its own patience, and the reader may be slow.
 	}
 	defer p.close()

@@ -40,7 +40,7 @@ type printer struct {
 	latest *tuttiv1.Summary
 	// requeued is the last job whose files had to be worked out, if there is one.
 	requeued uint64
-	// leftOut names a guest's file of such a job, which only its host could find.
+	// leftOut names a file of such a job that only its host could find, or that may be another's.
 	leftOut error
 	// lacking names one of this site's that is not on this machine.
 	lacking error
@@ -77,38 +77,42 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 		p.Note(fmt.Sprintf("job %d was requeued, and runs again from the top", summary.Id))
 		delete(p.restarts, summary.Id)
 	}
-	for i, run := range job.Runs {
-		if run.Output == "" || p.Piece >= 0 && p.Piece != i {
-			continue
+	// One who follows waits for the next run.
+	earlier := restarts > 0 && (!p.Follow || jobspec.Finished(summary.State))
+	_, seen := p.restarts[summary.Id]
+	for i, piece := range pieces {
+		switch run, cluster := jobspec.Writer(job, i); {
+		case p.Piece >= 0 && p.Piece != i:
+		case run.GetOutput() != "" && (run.Cluster == "" || earlier && !seen):
+			var partner string
+			if jobspec.Remote(&tuttiv1.Piece{Cluster: cluster}) || cluster == piece.Cluster && jobspec.Tunnelled(piece) {
+				partner, _, _ = strings.Cut(cluster, "/")
+			}
+			p.restarts[summary.Id] = restarts
+			p.add(location{partner, run.Output}, p.Stdout, job).writtenBy(summary.Id, i, run)
+			p.add(location{partner, cmp.Or(run.Error, run.Output)}, p.Stderr, job).writtenBy(summary.Id, i, run)
 		}
-		var partner string
-		if i < len(pieces) && jobspec.Tunnelled(pieces[i]) {
-			partner, _, _ = strings.Cut(pieces[i].Cluster, "/")
-		}
-		p.restarts[summary.Id] = restarts
-		p.add(location{partner, run.Output}, p.Stdout, job).writtenBy(summary.Id, i, run)
-		p.add(location{partner, cmp.Or(run.Error, run.Output)}, p.Stderr, job).writtenBy(summary.Id, i, run)
 	}
 	switch _, named := p.restarts[summary.Id]; {
 	case named:
 	case summary.State == tuttiv1.State_STATE_FAILED && strings.Contains(summary.Reason, jobspec.StageFailed):
-		p.addEarlier(job, restarts, false) // A bridge does not name them.
-	case restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)):
-		p.addEarlier(job, restarts-1, true)
+		p.addUnnamed(job, restarts, false) // A bridge does not name them.
+	case earlier:
+		p.addUnnamed(job, restarts-1, true)
 		p.requeued = summary.Id
 	}
 	return nil
 }
 
-// addEarlier works out the files of a run or a stage-in, which the scheduler does not name.
-// It passes over those that are not there, and says so if they are a run's.
-func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32, ran bool) {
-	pieces := job.Spec.GetPieces()
+// addUnnamed works out the files of a run or a stage-in that never told its scheduler of them. It takes one that is here if its
+// name has the job's id. It says so of any other that is here, and of a run's that is not.
+func (p *printer) addUnnamed(job *tuttiv1.Job, restarts uint32, ran bool) {
+	id, pieces := job.Summary.Id, job.Spec.GetPieces()
 	for i, piece := range pieces {
 		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
 			continue
 		} else if jobspec.Tunnelled(piece) {
-			p.leftOut = fmt.Errorf("what job %d last wrote on %s can be read only at that site", job.Summary.Id, piece.Cluster)
+			p.leftOut = fmt.Errorf("what job %d last wrote on %s can be read only at that site", id, piece.Cluster)
 			continue
 		}
 		add := func(name string, to io.Writer) {
@@ -116,13 +120,16 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32, ran bool) {
 				name = jobenv.ExpectedNameOn(lastHost(job.History, i), name, job.Summary, restarts)
 			}
 			path := jobenv.Within(piece.Script.Dir, name)
-			if _, err := os.Stat(path); err == nil {
+			switch _, err := os.Stat(path); {
+			case err == nil && (path == os.DevNull || strings.Contains(name, fmt.Sprint(cmp.Or(job.Summary.ArrayId, id))) || strings.Contains(name, fmt.Sprint(id))):
 				p.add(location{path: path}, to, job)
-			} else if ran {
-				p.lacking = cmp.Or(p.lacking, fmt.Errorf("%s is not on this machine, so what job %d last wrote there, if anything, is only on its node", path, job.Summary.Id))
+			case err == nil:
+				p.leftOut = fmt.Errorf("job %d never said which files it opened, so read %s yourself if its node shares that folder", id, path)
+			case ran:
+				p.lacking = cmp.Or(p.lacking, fmt.Errorf("%s is not on this machine, so what job %d last wrote there, if anything, is only on its node", path, id))
 			}
 		}
-		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, jobspec.PieceWord(pieces, i), len(pieces)))
+		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(id, jobspec.PieceWord(pieces, i), len(pieces)))
 		add(output, p.Stdout)
 		add(cmp.Or(piece.Script.Error, output), p.Stderr)
 	}

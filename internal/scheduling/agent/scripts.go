@@ -70,6 +70,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		return
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
+	s.state.Files = news.Files
 	s.state.Told, s.state.Exit, s.state.Misfired, s.state.ExitIgnored = news.Told, news.Exit, news.Misfired, news.ExitIgnored
 	s.state.Wish, s.state.Limit, s.state.Unreached, s.state.CutFrom = news.Wish, news.Limit, news.Unreached, news.CutFrom
 	s.state.Undelivered = news.Undelivered

@@ -66,6 +66,7 @@ func (p *piece) note() {
 	case h.row.Phase == going && status.Ended == 0, status.Unheard != "":
 		// Each can change only so often, whatever the pilot says.
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
+		status.Files = jobspec.FirstFiles(status.Files, share.GetFiles())
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
 		p.noteStart(share, p.offset)
 		p.noteReadiness(share, p.offset)

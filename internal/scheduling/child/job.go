@@ -137,10 +137,10 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Ended == 0 {
 		c.lobby.Changed(row.Ticket)
-		if status.Output != row.Run.Output || status.Changes != nil && !proto.Equal(status.Changes, row.Run.Changes) {
+		if !jobspec.HasFiles(row.Run, status.Output, status.Files) || status.Changes != nil && !proto.Equal(status.Changes, row.Run.Changes) {
 			row.Run = &wire.RunStatus{
 				Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error, NodeSeconds: row.Run.NodeSeconds, Changes: status.Changes,
-				Portion: status.Portion,
+				Portion: status.Portion, Files: status.Files,
 			}
 			c.saveJob(j)
 		}
@@ -214,6 +214,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.note(j, "requeued: "+why)
 	c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventRequeued, Time: c.env.Now().Seconds(), Reason: why})
 	jobspec.DateRequeue(row.History, status)
+	row.LastRuns = jobspec.WithLastRuns(row.LastRuns, j.spec.Pieces, status)
 	if !row.Restored {
 		j.noteLate(j.ending(status))
 	}

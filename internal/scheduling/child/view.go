@@ -155,7 +155,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 	}
 	job := &tuttiv1.Job{
 		Spec: lobby.Asked(spec, row.Ticket), Attempt: row.Attempt, FalseStarts: row.FalseStarts,
-		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(),
+		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(), LastRuns: row.LastRuns,
 	}
 	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)
 	if row.Run != nil {

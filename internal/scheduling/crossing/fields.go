@@ -33,7 +33,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Doubt":        `job:job attempt until:time`,
 	"tutti.wire.Go":           `job:job attempt revision meeting key:stays`,
 	"tutti.wire.Meeting":      `leads rendezvous ports sites groups:stays`,
-	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail cluster:stays agent:stays abroad:stays partner:stays`,
+	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail identities:stays cluster:stays agent:stays abroad:stays partner:stays`,
 	"tutti.wire.CopyOrder":    `token id sends results owner script paths earlier stop home:stays limit:stays partner:stays`,
 	"tutti.wire.Hail":         `job word from to again`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
@@ -68,7 +68,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job
-		whole_pieces:stays cut_from undelivered lasted:stays cpus:stays if_alive:stays changes idle:stays`,
+		whole_pieces:stays cut_from undelivered lasted:stays cpus:stays if_alive:stays changes idle:stays files:stays`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time waits_again waited_from:time waited_until:time`,
 	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,
 	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays portions:stays node_seconds:stays`,

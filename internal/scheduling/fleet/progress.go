@@ -82,9 +82,9 @@ func (f *Fleet) hearWish(r *Run, state *wire.ShareState) {
 
 // hearLaunch takes what a script's agent says of how it was started.
 func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
-	if state.Output != "" && state.Output != r.Status.Output {
+	if state.Output != "" && !jobspec.HasFiles(r.Status, state.Output, state.Files) {
 		status := f.revise(r)
-		status.Output, status.Error = state.Output, state.Error
+		status.Output, status.Error, status.Files = state.Output, state.Error, state.Files
 	}
 	if state.Told != 0 && state.Told != r.Status.Told && !r.changed() {
 		f.revise(r).Told = state.Told

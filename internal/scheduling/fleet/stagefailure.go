@@ -58,7 +58,7 @@ func (f *Fleet) judgeStageIn(b *Berth, n int32, trouble string, end *wire.ShareS
 	switch st := f.stageInOf(b.run.Job, b.id); {
 	case !jobspec.Lost(end.GetOutcome()):
 		if b.Trouble == "" {
-			b.Trouble, b.Failure = "on "+name+": "+trouble, &wire.RunStatus{Nodes: name, Output: end.GetOutput(), Error: end.GetError()}
+			b.Trouble, b.Failure = "on "+name+": "+trouble, &wire.RunStatus{Nodes: name, Output: end.GetOutput(), Error: end.GetError(), Files: end.GetFiles()}
 		}
 		return
 	case end.Unfit != "":

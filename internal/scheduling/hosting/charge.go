@@ -105,7 +105,7 @@ func (g *guest) lastRuns(report *wire.Report) []*tuttiv1.PieceRun {
 	}
 	var runs []*tuttiv1.PieceRun
 	for _, s := range report.StageIns {
-		runs = append(runs, &tuttiv1.PieceRun{Nodes: s.Nodes, Output: s.Output, Error: s.Error})
+		runs = append(runs, &tuttiv1.PieceRun{Nodes: s.Nodes, Output: s.Output, Error: s.Error, Files: s.Files})
 	}
 	for len(runs) < len(g.row.Part.Pieces) {
 		runs = append(runs, &tuttiv1.PieceRun{})

@@ -114,10 +114,10 @@ func Conceal(job *tuttiv1.Job, user string, admin bool) {
 	if MaySee(job.Spec, user, admin) {
 		return
 	}
-	job.Spec, job.Runs = ShownTo(job.Spec, user, admin), slices.Clone(job.Runs)
+	job.Spec, job.Runs, job.LastRuns = ShownTo(job.Spec, user, admin), slices.Clone(job.Runs), nil
 	for i, run := range job.Runs {
 		job.Runs[i] = proto.CloneOf(run)
-		job.Runs[i].Output, job.Runs[i].Error, job.Runs[i].LastWords = "", "", ""
+		job.Runs[i].Output, job.Runs[i].Error, job.Runs[i].Files, job.Runs[i].LastWords = "", "", nil, ""
 	}
 }
 
@@ -182,7 +182,7 @@ func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
 		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(), Gpus: status.GetAllGpus(),
 		Waiting: status.GetWaiting(), Ready: status.GetReady(), LastWords: status.GetLastWords(), HostJob: status.GetHostJob(), Portion: status.GetPortion(),
-		Idle: time.Duration(status.GetIdle()).Seconds(),
+		Idle: time.Duration(status.GetIdle()).Seconds(), Files: status.GetFiles(),
 	}
 	if outcome := status.GetDismissed(); outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		run.Dismissed = StateOf(outcome)

@@ -24,16 +24,19 @@ func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user
 	if summary.ArrayId == summary.Id {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "job %d is an array: name one task, as in %[1]d_4", summary.Id)
 	}
-	if index >= len(job.Runs) || job.Runs[index].Nodes == "" || !request.Files && !Underway(summary.State) {
+	run, where := presentRun(job, index), pieces[index].Cluster
+	if request.Files {
+		run, where = Writer(job, index)
+	}
+	if run.GetNodes() == "" || !request.Files && !Underway(summary.State) {
 		return nil, cannotVisit("job %d is not running: it is %s", summary.Id, Word(summary.State))
 	}
-	piece := pieces[index]
-	cluster := s.Cluster(piece.Cluster)
-	if piece.Script == nil || cluster == nil && !Remote(piece) {
-		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, piece.Cluster)
+	cluster, remote := s.Cluster(where), Remote(&tuttiv1.Piece{Cluster: where})
+	if pieces[index].Script == nil || cluster == nil && !remote {
+		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, where)
 	}
-	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: piece.Cluster, Node: request.Node, Owner: summary.User, Abroad: Remote(piece)}
-	return visit, Direct(visit, cluster, job.Runs[index], request.Files)
+	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: where, Node: request.Node, Owner: summary.User, Abroad: remote}
+	return visit, Direct(visit, cluster, run, request.Files)
 }
 
 // Direct completes a visit to a run, or to its files. Cluster is nil if it is a partner's, which does this again.
@@ -51,7 +54,7 @@ func Direct(visit *wire.Visit, cluster *site.Cluster, run *tuttiv1.PieceRun, fil
 	case files && run.Output == "":
 		return cannotVisit("job %d has opened no output file", visit.Job)
 	case files:
-		visit.Node, visit.Files = nodes[0], []string{run.Output, cmp.Or(run.Error, run.Output)}
+		visit.Node, visit.Files, visit.Identities = nodes[0], []string{run.Output, cmp.Or(run.Error, run.Output)}, run.Files
 	case !slices.Contains(nodes, visit.Node):
 		return connect.Errorf(connect.CodeInvalidArgument, "%.80q is not one of the piece's nodes, which are %.200s", visit.Node, run.Nodes)
 	case cluster != nil && cluster.Slurm != nil && visit.Node != nodes[0]:

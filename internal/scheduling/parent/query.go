@@ -140,6 +140,7 @@ func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 
 func (w *workflow) job() *tuttiv1.Job {
 	job := &tuttiv1.Job{Summary: w.summary, Spec: lobby.Asked(w.spec, w.row.Ticket), Attempt: w.row.Attempt, FalseStarts: w.row.FalseStarts, History: slices.Clone(w.row.History)}
+	job.LastRuns = w.row.LastRuns
 	if w.menu != nil {
 		job.AskedLimit = w.asked.Limit
 		for _, piece := range w.asked.Pieces {

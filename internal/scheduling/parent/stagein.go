@@ -49,7 +49,7 @@ func (w *workflow) nameFailedStageIns(job *tuttiv1.Job) {
 			for len(job.Runs) < len(w.spec.Pieces) {
 				job.Runs = append(job.Runs, &tuttiv1.PieceRun{})
 			}
-			job.Runs[s.Piece] = &tuttiv1.PieceRun{Nodes: s.Nodes, Output: s.Output, Error: s.Error, HostJob: s.HostJob}
+			job.Runs[s.Piece] = &tuttiv1.PieceRun{Nodes: s.Nodes, Output: s.Output, Error: s.Error, Files: s.Files, HostJob: s.HostJob}
 		}
 	}
 }

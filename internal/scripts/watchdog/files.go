@@ -67,11 +67,11 @@ func redirect(order *wire.StartShare, s stream) error {
 	if err := attach(file, err)(s.fds...); err != nil {
 		return err
 	}
-	name := strings.ToValidUTF8(s.path, "?")
+	name, files := strings.ToValidUTF8(s.path, "?"), jobenv.Identify(s.fds[0])
 	if s.fds[0] == syscall.Stdout {
-		return tell(&wire.ShareState{Output: name})
+		return tell(&wire.ShareState{Output: name, Files: files})
 	}
-	return tell(&wire.ShareState{Error: name})
+	return tell(&wire.ShareState{Error: name, Files: files})
 }
 
 // reopen does that again, if the path has come to name another file or none. It empties nothing.

@@ -7,15 +7,24 @@ import (
 	"slices"
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/tunnel"
 )
 
-var errOnlyOnItsNode = errors.New("a Slurm node answers only while the piece runs, and the bridge's machine does not share the file")
+var errOnlyOnItsNode = errors.New("a Slurm node answers only while the piece runs, and the bridge's machine does not have the file that it wrote")
 
 func isMissing(path string) bool {
 	_, err := os.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
+}
+
+// isAnother reports whether this machine has a file with that name which the visit's run did not write.
+func isAnother(visit *wire.Visit, path string) bool {
+	is, found := jobenv.IsAmong(path, visit.Identities)
+	return found && !is && visit.Identities != nil && path != os.DevNull
 }
 
 var errNotRoot = errors.New("the bridge is not root, so it has no right to read another user's files once the piece has ended: read the file on the cluster")
@@ -31,7 +40,7 @@ func mayBecome(name string) bool {
 
 // Lacks implements bridge.Machine.
 func (*Host) Lacks(visit *wire.Visit) bool {
-	return !mayBecome(visit.Owner) || slices.ContainsFunc(visit.Files, isMissing)
+	return !mayBecome(visit.Owner) || slices.ContainsFunc(visit.Files, func(path string) bool { return isMissing(path) || isAnother(visit, path) })
 }
 
 // FindReceipt implements bridge.Machine.
@@ -45,7 +54,9 @@ func (*Host) FindReceipt(blank *wire.Receipt) *wire.ShareState {
 
 // StandIn implements bridge.Machine.
 func (h *Host) StandIn(visit *wire.Visit) {
+	visit = proto.CloneOf(visit)
 	go func() {
+		visit.Files = slices.DeleteFunc(visit.Files, func(path string) bool { return isAnother(visit, path) })
 		switch {
 		case visit.Hail != nil:
 			tunnel.Answer(nil, visit, h.Boards)
