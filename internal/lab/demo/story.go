@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -65,10 +66,15 @@ func (s *story) play(ctx context.Context, g *bench.Guest) error {
 	})
 }
 
-// watch tells of the workflow until it has finished, and fails unless it has completed.
+// watch tells of the workflow until it has finished, and fails unless it has completed. On a site that is open, visitors may delay or cancel it.
 func (s *story) watch(ctx context.Context, c *client.Client, id uint64, promised func()) error {
 	job, err := s.follow(ctx, c, id, promised)
-	if err != nil {
+	late := job != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !jobspec.Finished(job.Summary.State)
+	if s.stay != nil && (late || job.GetSummary().GetState() == tuttiv1.State_STATE_CANCELLED) {
+		fmt.Fprintf(s.out, "\nThe story ends here, with the workflow %s. Visitors to this site can put their own jobs first, and `tutti show %d` says more.\n",
+			jobspec.Word(job.Summary.State), id)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("the climate workflow did not finish: %w", err)
 	}
 	if err := s.showRuns(job); err != nil {
@@ -117,14 +123,15 @@ func lineFor(spec *tuttiv1.JobSpec, user string) *trace.Line {
 	return line
 }
 
-// follow tells the workflow's history as it happens, and returns it finished.
+// follow tells the workflow's history as it happens, and returns it finished, or as it was last seen before an error.
 // It calls promised once a start has been.
-func (s *story) follow(ctx context.Context, c *client.Client, id uint64, promised func()) (*tuttiv1.Job, error) {
+func (s *story) follow(ctx context.Context, c *client.Client, id uint64, promised func()) (last *tuttiv1.Job, _ error) {
 	for promised = sync.OnceFunc(promised); ; time.Sleep(pollPeriod) {
 		job, err := c.Peek(ctx, id)
 		if err != nil {
-			return nil, err
+			return last, err
 		}
+		last = job
 		for _, event := range job.History[1:] {
 			s.tell(event)
 		}
