@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/lab/trace"
 )
 
@@ -90,4 +91,28 @@ func TestFilesTravelWithAWorkflow(t *testing.T) {
 	check(t, os.Remove(home.work+"/blocked"))
 	home.sh.shows(home.run(0, "fetch", fmt.Sprint(stuck)), "its results are home")
 	home.sh.shows(home.read("blocked"), "^ran$")
+}
+
+func TestAJobEntersTheHistoryOnceItsResultsAreHome(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, "cd ..; "+untilEnd+"; echo made > far/result")
+	spec.StageDir, spec.Pieces[0].Cluster = s.work, "birch"
+	spec.Pieces[0].Script.Dir, spec.Pieces[0].Script.StageOut = s.work+"/far", []string{"result"}
+	id := s.running(spec).Summary.Id
+	restart := s.kill(ash, trace.AllReplicas) // Only ash copies to the folder of submission.
+	s.touch("end")
+	s.await(id, "the end of its run", func(job *tuttiv1.Job) bool { return job.Summary.Staging.GetResults() })
+	search := client.Search{ByRecorded: true, Schedulers: []string{"parent"}}
+	if jobs := must(s.client.History(s.ctx, search))(t); len(jobs) > 0 {
+		t.Errorf("before its results are home, the history has %v", jobs)
+	}
+	check(t, restart())
+	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	search.Since = job.History[len(job.History)-1].At - 0.01
+	if jobs := must(s.client.History(s.ctx, search))(t); len(jobs) != 1 || jobs[0].State != tuttiv1.State_STATE_COMPLETED {
+		t.Errorf("the period in which they came has %v", jobs)
+	}
+	if bill := must(s.client.Usage(s.ctx, &tuttiv1.UsageRequest{Since: search.Since}))(t); len(bill) != 1 || bill[0].Jobs != 1 || bill[0].NodeSeconds == 0 {
+		t.Errorf("its bill is %v", bill)
+	}
 }

@@ -49,7 +49,7 @@ func (h *History) Older(archive core.Archive, cutoff core.Time, from uint64, vis
 		}
 		count, size = count+1, size+len(value)
 		job, err := h.table.Summarize(value)
-		if err == nil && period.Has(jobspec.LastCharged(job)) {
+		if err == nil && !jobspec.Underway(job.State) && period.Has(jobspec.LastCharged(job)) {
 			wanted, err = visit(job, value)
 		}
 		return true, err

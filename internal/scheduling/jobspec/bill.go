@@ -21,8 +21,11 @@ type Charge struct {
 	NodeSeconds []float64
 }
 
-// Charges returns a finished job's first charge, and then its corrections.
+// Charges returns a finished job's first charge, and then its corrections. One that is archived while its results are copied has none yet.
 func Charges(job *tuttiv1.Summary) []Charge {
+	if Underway(job.State) {
+		return nil
+	}
 	charges := []Charge{{At: Recorded(job), Jobs: 1}}
 	for _, use := range UsesByCluster(job) {
 		charges[0].add(use.Cluster, use.NodeSeconds)

@@ -20,6 +20,7 @@ import (
 
 // A workflow is archived as soon as its run has a verdict, so its nodes are free and it cannot run again. While its
 // results are copied, the archive says that it is running, and the verdict waits in a row of this table.
+// It enters the history and the bills only with that verdict.
 const resultsTable = 'f'
 
 // notHome begins the part of a reason that says where results have stayed.
@@ -177,6 +178,7 @@ func (r *runner) settleResults(res *results, trouble string, otherwise tuttiv1.S
 		s.Reason = withTrouble(id, s.Reason, s.Staging.Trouble)
 	}
 	if res.withholds() {
+		s.Recorded = r.env.Now().Seconds()
 		note(jobspec.Word(s.State))
 		r.publishEnd(job)
 	}
