@@ -165,6 +165,15 @@ func TestEveryNodesEpilogIsToldTheScriptsExitCode(t *testing.T) {
 	s.wantLog("3:0", "3:0")
 }
 
+func TestEveryGroupOfARequeuedHetjobTellsItsEpilogTheScriptsExitCode(t *testing.T) {
+	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
+	const script = "#!/bin/sh\n#SBATCH -p ash -t 9\n#SBATCH hetjob\n#SBATCH -p birch -t 9\ntrap 'exit 3' TERM; echo $SLURM_JOB_ID > began; sleep 600 & wait\n"
+	check(t, os.WriteFile(filepath.Join(s.work, "het.sh"), []byte(script), 0o600))
+	s.typed("sbatch het.sh")
+	s.typed("scontrol requeuehold " + s.read("began"))
+	s.wantLog("3:0", "3:0")
+}
+
 func TestAStoppedJobsOtherNodeIsToldItsExitCode(t *testing.T) {
 	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"epilog": "echo $SLURM_JOB_EXIT_CODE2 >> log"})
 	spec := s.spec(2, time.Hour, "trap 'sleep 3; exit 3' TERM; $TUTTI run true; echo > up; sleep 600 & wait")

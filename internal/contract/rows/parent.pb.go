@@ -375,7 +375,9 @@ type ParentProgress struct {
 	History    []*tuttiv1.Event `protobuf:"bytes,15,rep,name=history,proto3" json:"history,omitempty"`
 	// LastRuns is as in the API.
 	LastRuns []*tuttiv1.PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
-	Ticket   *Ticket             `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// LastExitCode is that of the first piece in the attempt before this one.
+	LastExitCode int32   `protobuf:"varint,8801,opt,name=last_exit_code,json=lastExitCode,proto3" json:"last_exit_code,omitempty"`
+	Ticket       *Ticket `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Priority replaces the submission's, if an admin has set it since.
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Limit does the same for the time limit, unless it is zero.
@@ -593,6 +595,13 @@ func (x *ParentProgress) GetLastRuns() []*tuttiv1.PieceRun {
 		return x.LastRuns
 	}
 	return nil
+}
+
+func (x *ParentProgress) GetLastExitCode() int32 {
+	if x != nil {
+		return x.LastExitCode
+	}
+	return 0
 }
 
 func (x *ParentProgress) GetTicket() *Ticket {
@@ -1470,7 +1479,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x8e\r\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xb5\r\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x1b\n" +
@@ -1496,7 +1505,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"shownStart\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12)\n" +
 	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x120\n" +
-	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12*\n" +
+	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12%\n" +
+	"\x0elast_exit_code\x18\xe1D \x01(\x05R\flastExitCode\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18< \x01(\x01R\x05limit\x12\"\n" +

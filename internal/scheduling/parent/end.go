@@ -79,7 +79,7 @@ func (r *runner) restart(w *workflow, why string) {
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 		Reminded: w.row.Reminded,
-		LastRuns: jobspec.WithLastRuns(w.row.LastRuns, w.spec.Pieces, w.runs()...),
+		LastRuns: jobspec.WithLastRuns(w.row.LastRuns, w.spec.Pieces, w.runs()...), LastExitCode: w.runs()[0].GetExitCode(),
 	}
 	r.noteLingering(w)
 	w.phase, w.offered, w.rounds = due, 0, 0

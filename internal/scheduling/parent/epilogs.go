@@ -253,8 +253,11 @@ func (r *runner) longestStop(job uint64) time.Duration {
 	return time.Duration(len(spec.Pieces)) * jobspec.GraceOf(spec)
 }
 
-// hetjobsExitCode returns that of a finished hetjob's script, and otherwise zero.
+// hetjobsExitCode returns that of the script of a hetjob that has finished or been requeued, and otherwise zero.
 func (r *runner) hetjobsExitCode(id uint64) int32 {
+	if w := r.live[id]; w != nil && r.betweenAttempts(id) && w.spec.Pieces[0].Script.GetHetjob() {
+		return w.row.LastExitCode
+	}
 	if job := r.finished(id); len(job.GetRuns()) > 0 && job.Spec.Pieces[0].Script.GetHetjob() {
 		return job.ExitCode
 	}
