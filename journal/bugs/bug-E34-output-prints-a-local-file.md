@@ -15,3 +15,5 @@
 **Still open.** If the node cannot say, a local file that was written since five minutes before the start is printed. It looks the same as a shared one, which users need most when its node has died.
 
 **Test.** `TestOutputIsNotThatOfARecentLocalFile`. `TestKnownANewerLocalFilePassesForThatOfASilentNode` is expected to fail.
+
+**Since fixed.** [A file is now known by its identity](../six-wrong-answers.md#e34-a-local-file-of-the-same-name).

@@ -11,3 +11,5 @@
 **What stays.** A hetjob's other pieces never learn the code. A prolog is told of spares, since the job's nodes are those whose prologs end first.
 
 **Test.** `TestEveryNodesEpilogIsToldTheScriptsExitCode`.
+
+**Since narrowed.** [A requeued hetjob's epilogs get the code](../six-wrong-answers.md#narrowed).

@@ -11,3 +11,5 @@
 **What stays.** The nodes are still kept until `ready_limit`. A hung try looks like a slow one whose lock fails the others. To give up at the script's exit would fail that sound workflow, and so would killing the try, which leaves its lock. Neither was built.
 
 **Test.** `TestKnownAHungTryOfReadyKeepsItsNodesAfterItsScriptsExit` checks the reason, and is expected to fail for the wait.
+
+**Since narrowed.** [The last try now decides](../six-wrong-answers.md#narrowed).

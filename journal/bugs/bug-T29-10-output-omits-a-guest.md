@@ -11,3 +11,5 @@
 **Still open.** The file cannot be read from home. A home piece's file that only its node has is still left out with no word, since it looks like one that was never opened. Both need the parent to keep the last run's files, which was not tried.
 
 **Test.** `TestOutputNamesTheGuestOfAHeldWorkflowThatItLeavesOut`, whose last part is expected to fail.
+
+**Since fixed.** [Schedulers now keep the last run's files](../six-wrong-answers.md#t29-10-the-last-run-of-a-requeued-job).
