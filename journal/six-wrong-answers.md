@@ -34,7 +34,8 @@ The tests are `TestAReceiverThatWasPausedTouchesNoFileThatAnotherHasFinished`, w
 ## D58-1: `history` listed a job as `running`
 
 A workflow is archived at the end of its run, and was posted to the ledger then. To hide it from searches would have lost it for anyone who reads period after period, and to move its posting later would change a past bill.
-So it has no posting until its verdict is told, and is recorded at that time. It cannot expire before, or its bill would be lost. The test is `TestAJobEntersTheHistoryOnceItsResultsAreHome`.
+So it has no posting until its verdict is told, and is recorded at that time. It cannot expire before, or its bill would be lost.
+My first version went by the state alone, and billed twice a job that the stored site of format 8 had already posted. It now goes by whether the row was recorded. The test is `TestAJobEntersTheHistoryOnceItsResultsAreHome`.
 
 ## E34: a local file of the same name
 

@@ -303,7 +303,7 @@ func checkListings(ctx context.Context, t *testing.T, c *client.Client, jobs []*
 			t.Errorf("%v is not in %v", job.Summary, listings[finished])
 		}
 	}
-	// The history also lists a job whose results are on their way, which is the known issue D58-1.
+	// The program that wrote the site of format 8 put a job in the history while its results were on their way.
 	listings[true] = slices.DeleteFunc(listings[true], func(s *tuttiv1.Summary) bool { return s.Name == "returning" && !jobspec.Finished(s.State) })
 	if n := len(listings[false]) + len(listings[true]); n != len(jobs) {
 		t.Errorf("the queue and the history have %d jobs, want %d", n, len(jobs))

@@ -21,9 +21,9 @@ type Charge struct {
 	NodeSeconds []float64
 }
 
-// Charges returns a finished job's first charge, and then its corrections. One that is archived while its results are copied has none yet.
+// Charges returns a finished job's first charge, and then its corrections. One whose results are being copied has none until it is recorded.
 func Charges(job *tuttiv1.Summary) []Charge {
-	if Underway(job.State) {
+	if Underway(job.State) && job.Recorded == 0 {
 		return nil
 	}
 	charges := []Charge{{At: Recorded(job), Jobs: 1}}

@@ -69,7 +69,9 @@ func usedOn(uses []*tuttiv1.ClusterUse, cluster string) (nodeSeconds float64) {
 func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s := job.Summary
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
-	s.Uses, s.Recorded = storedUses(job), jobspec.Recorded(s)
+	if s.Uses = storedUses(job); !jobspec.Underway(s.State) {
+		s.Recorded = jobspec.Recorded(s)
+	}
 	for piece, run := range job.Runs {
 		s.Nodes, s.Cpus, s.Gpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus), append(s.Gpus[:piece], run.Gpus)
 		s.Portions = jobspec.WithPortion(s.Portions, piece, run.Portion)

@@ -201,7 +201,7 @@ func (r *runner) cancelResults(id uint64, reason string) {
 func (g *registry) keep(job *tuttiv1.Job) {
 	if g.staging.results[job.Summary.Id].withholds() {
 		job = proto.CloneOf(job)
-		job.Summary.State, job.Summary.Reason = tuttiv1.State_STATE_RUNNING, "its results are being copied"
+		job.Summary.State, job.Summary.Reason, job.Summary.Recorded = tuttiv1.State_STATE_RUNNING, "its results are being copied", 0
 	}
 	g.lobby.History.Put(job.Summary.Id, job)
 }
