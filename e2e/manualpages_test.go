@@ -106,7 +106,6 @@ var readings = map[string]reading{
 	"docs/formats.md":         {notRun: map[string]string{`{"at"`: isExcerpt}},
 	"docs/mpi.md":             {notRun: map[string]string{"#!/bin/bash": "it needs MPI programs of the reader's"}},
 	"docs/outliving.md":       {notRun: map[string]string{"[ -e checkpoint ]": isExcerpt, "lead=": isExcerpt}},
-	"docs/performance.md":     {notRun: map[string]string{"tutti gen": takesMinutes}},
 	"docs/silent-machines.md": {notRun: map[string]string{"tutti dead": needsFault}},
 	"docs/simulator.md":       {notRun: map[string]string{"tutti gen": takesMinutes, "tutti explore": takesMinutes}},
 	"docs/steps.md":           {notRun: map[string]string{"#!/bin/sh": isExcerpt, "srun --het-group": isExcerpt}},

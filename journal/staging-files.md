@@ -58,7 +58,7 @@ But each hop leaves TLS once it has checked who calls, and the kernel splices th
 
 ## Figures
 
-[The manual](../docs/performance.md#staging) has the table. The machine had a load of 130 to 240 on 32 cores throughout, so every figure that depends on CPU is poor and noisy. The two of `rsync` on a large file are from an earlier run on the same day.
+[The manual, as it then was,](figures-of-many-commits.md#staging) has the table. The machine had a load of 130 to 240 on 32 cores throughout, so every figure that depends on CPU is poor and noisy. The two of `rsync` on a large file are from an earlier run on the same day.
 
 The kernel had no `netem`, and a proxy that delays bytes hides TCP's windows. So `benchmarks/longlink` delays packets in a TUN device. Eight plain streams then reach only 240 MB/s, since each may have 4 MB unacknowledged.
 
