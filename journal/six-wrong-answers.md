@@ -1,6 +1,6 @@
 # Six losses and wrong answers
 
-This fixes T52-2, D58-1, T29-10, E34 and G23, and narrows T53-8, T26-7 and E36. A model wrote it. Only the chosen designs were built, and the others are argument.
+This fixes T52-2, D58-1, T29-10, E34 and G23, and narrows T53-8 and E36. The change for T26-7 [was undone](bugs/bug-T26-7-hung-try-hides-an-exit.md). A model wrote it. Only the chosen designs were built, and the others are argument.
 
 ## T52-2: a whole restore killed a frozen script
 

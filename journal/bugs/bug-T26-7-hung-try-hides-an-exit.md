@@ -12,4 +12,5 @@
 
 **Test.** `TestKnownAHungTryOfReadyKeepsItsNodesAfterItsScriptsExit` checks the reason, and is expected to fail for the wait.
 
-**Since narrowed.** [The last try now decides](../six-wrong-answers.md#narrowed).
+**A fix that was undone.** In 07bbb080 [the last try decided](../six-wrong-answers.md#narrowed). A second reader, a model, saw that this brings T22-2 back: a slow check under a lock makes that try fail, and sound work then fails for good.
+A bounded wait is the lesser harm. Two readers disagree on whether that wait is a bug at all, so its row stays.

@@ -105,46 +105,37 @@ func probe(f folder, spec *rows.WatchdogSpec) error {
 		return err
 	}
 	patience := time.Duration(spec.Order.Task.Readiness.GetLimit()) / mostTries
-	for began := time.Now(); ; {
-		passed, final := passes(try, patience, last)
-		if passed {
-			return nil
-		} else if final {
+	for began, final := time.Now(), false; !passes(try, patience); {
+		if final {
 			os.Exit(1) // An error would be printed after the command's own words.
 		}
 		select {
 		case <-last:
+			final = true
 		case <-time.After(min(max(time.Since(began)/20, leastProbePause), longestProbePause)):
 		}
 	}
+	return nil
 }
 
-// passes makes a try. One that outlasts its patience may have hung or may only be slow, so another begins beside it, and is
-// repeated for as long as it runs. The first to begin once last is closed is the final one. Once that has failed, or any has passed, the others are killed.
-func passes(try func(context.Context) error, patience time.Duration, last <-chan struct{}) (passed, final bool) {
+// passes makes a try. One that outlasts its patience may have hung or may only be slow, so another begins beside it,
+// and is repeated for as long as it runs. Once any has passed, the others are killed.
+func passes(try func(context.Context) error, patience time.Duration) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	defer cancel()
-	type result struct{ passed, final bool }
-	results, finalBegun := make(chan result, mostTries), false
+	results := make(chan error, mostTries)
 	for running, next := 0, time.After(0); ; {
 		select {
 		case <-next:
-			if running == mostTries {
-				continue
+			if running < mostTries {
+				running, next = running+1, time.After(patience)
+				tries.Go(func() { results <- try(ctx) })
 			}
-			isFinal := false
-			select {
-			case <-last:
-				isFinal, finalBegun = !finalBegun, true
-			default:
-			}
-			running, next = running+1, time.After(patience)
-			tries.Go(func() { results <- result{try(ctx) == nil, isFinal} })
-		case r := <-results:
-			if running, next = running-1, time.After(longestProbePause); r.passed || r.final || running == 0 {
-				return r.passed, r.final
+		case err := <-results:
+			if running, next = running-1, time.After(longestProbePause); err == nil || running == 0 {
+				return err == nil
 			}
 		}
 	}
