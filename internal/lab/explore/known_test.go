@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tutti/internal/contract/knownbug"
 )
 
 // failureOf returns a seed's failure, which must have some words, or nil if none of many timings has one.
@@ -48,4 +50,12 @@ func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
 
 func TestAWorkflowRunsOnWithoutASilentPieceThatWasCancelled(t *testing.T) {
 	wantPass(t, 181280948837750571)
+}
+
+func TestSeedsThatAreKnownToFail(t *testing.T) {
+	for words, seed := range map[string]uint64{
+		"was booked for": 4616284176122911912, "with no epilog since": 37167891065340285, "although it is held": 30471934508532034,
+	} {
+		t.Run(words, func(t *testing.T) { knownbug.Expect(t, "E103", failureOf(t, seed, words)) })
+	}
 }
