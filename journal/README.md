@@ -19,7 +19,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Accounts, keys and history | [who may use an account](who-may-use-an-account.md), [charging](charging.md), [keys](keys.md), [history](history.md), [events](events.md), [clients and notices](clients-and-notices.md), [the live page](the-live-page.md), [keys in doubt](keys-in-doubt.md), [one key, one job](one-key-one-job.md), [answers that misled](answers-that-misled.md), [six wrong answers](six-wrong-answers.md), [a ledger](a-ledger.md), [expiry](expiry.md), [charging for stage-ins](charging-for-stage-ins.md) |
 | Running a site | [ports](ports.md), [finding processes](finding-processes.md), [growing a site](growing-a-site.md), [upgrading](upgrading.md), [restoring](restoring.md), [restoring one scheduler](restoring-one-scheduler.md), [epochs](epochs.md), [retiring a cluster](retiring-a-cluster.md), [revoking](revoking.md), [what an operator hears](what-an-operator-hears.md), [the release build](the-release-build.md), [holding after a restore](holding-after-a-restore.md), [renaming and readdressing](renaming-and-readdressing.md) |
 | Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md), [reading the judges](reading-the-judges.md), [and those of epochs and scripts](reading-the-judges-of-epochs-and-scripts.md), [explorer seeds that ask too much](explorer-seeds-that-ask-too-much.md), [which mistakes the explorer catches](which-mistakes-the-explorer-catches.md), [scripts in the simulator](scripts-in-the-simulator.md) |
-| Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [partners from outside](partners-from-outside.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md), [checking the new features](checking-the-new-features.md), [the last seeds](the-last-seeds.md), [what stays open](what-stays-open.md), [closing checks at format 8](closing-checks-format-8.md) |
+| Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [partners from outside](partners-from-outside.md), [second reading](second-reading.md), [and that of format 8](second-reading-of-format-8.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md), [checking the new features](checking-the-new-features.md), [the last seeds](the-last-seeds.md), [what stays open](what-stays-open.md), [closing checks at format 8](closing-checks-format-8.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md), [figures before the last timing](figures-before-the-last-timing.md), [why the figures miss](why-the-figures-miss.md), [what the fixes cost](what-the-fixes-cost.md) |
 | What the corrections cost | [timing the corrections](timing-the-corrections.md), [timing format 8](timing-format-8.md), [figures of many commits](figures-of-many-commits.md) |
 | The code's shape | [checks side by side](checks-side-by-side.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md), [a manual that runs](a-manual-that-runs.md) |
