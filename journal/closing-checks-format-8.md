@@ -70,8 +70,10 @@ All were at c301d95d, with seed 8. No rule of promises 2 to 4 failed: no job was
 | `any` | 219 to 315 | **failed** in 47,769 calls: 13 answers took over 2 s, 202 said `unknown` with no fault near, and 5 jobs that ended within 3 s of each other were charged up to 2.7 node-seconds too much |
 | `partners` again | | stopped after 16 s, to leave time for the next |
 | `machines` | 80 to 414 | **failed** in 187,196 calls: 6,398 answers said `unknown` with no fault near, and 33 took over 2 s. 28 jobs were charged too much, and one too little. 6 were requeued for a late order to start or a failed rehearsal, one of them after it had run for 0.7 s. A `no_requeue` workflow failed for a late order, after being shown as running 5 times, and one more T was not kept |
+| `partners`, a third time | 76 to 158 | passed in 22,411 calls, with the cores to itself. That does not explain the first run's listings |
 
-The emulated machine of `packaging/live` shared the cores until three minutes into `machines`, which was a mistake. Most of these failures look like those of E97 and E102, on hosts that are short of CPU, but that is not proven.
+The emulated machine of `packaging/live` shared the cores until three minutes into `machines`, which was a mistake.
+The last three runs could see no other processes in `/proc`, where the first two saw about 4,300. Most of these failures look like those of E97 and E102, on hosts that are short of CPU, but that is not proven.
 **No other plan was run:** `mixed`, `urgent`, `programs`, `single`, `demoted`, `lone`, `outage`, `both`, `survivors`, `keep`, `reserved`, `slices` and `none`. All need a run on a quiet machine.
 
 ## Finds
