@@ -83,3 +83,4 @@ The last three runs could see no other processes in `/proc`, where the first two
 2. **A failed workflow showed the exit code 0.** A restore of the parent had lost and stopped it, and both of its pieces showed 143.
 3. **A home listed more than its quota.** In `partners`, it showed up to 267 nodes as promised or running at a host that allows 250, for under 2 s. The host itself counted at most 243.
    That was 5 s after the home's restore, as a cut began. It is not traced.
+4. **Two tunnel processes outlived their site.** Two of `tutti watchdog porter` from the first run of `partners` were still there 25 minutes after it had ended. This is not traced.
