@@ -84,3 +84,22 @@ The last three runs could see no other processes in `/proc`, where the first two
 3. **A home listed more than its quota.** In `partners`, it showed up to 267 nodes as promised or running at a host that allows 250, for under 2 s. The host itself counted at most 243.
    That was 5 s after the home's restore, as a cut began. It is not traced.
 4. **Two tunnel processes outlived their site.** Two of `tutti watchdog porter` from the first run of `partners` were still there 25 minutes after it had ended. This is not traced.
+
+## A record of clients' calls
+
+A model tester, who had written none of the code, listed the promises and checked a record of clients' calls against them. Its sites had partners, real Slurm at each level of rights, staging, events, notices and changes of members.
+Its checker caught all nine records that it had forged. No run showed a lost job, a completed job that ran again, a shared node, a wrong staged file or a missed event.
+
+| seed | commit | jobs | what broke |
+| --- | --- | --- | --- |
+| 1 | 5501ddda | 363 | [A bridge's new leader panicked](a-leader-without-a-scan.md). A mistake in the harness kept the plain account's cluster from running anything. |
+| 2 | c301d95d | 391 | 1 lost start, 49 unexplained `unknown`, 3 overcharges, and 6 answers of `running` that were early or late. |
+| 3 | 52959f44 | 393 | 2 workflows began 5.6 and 6.0 s after T. Also 3 lost starts, 58 `unknown`, 6 early `running` and 3 lesser alarms. |
+| 1 | ab8e6c87 | 386 | One job was `unknown` while its launch took 1.2 s. |
+
+In the third run, starting any process took up to 2.6 s. That probably explains the alarms on time, but it is not proven. The harness changed between runs, and now excuses a promise that is lost to an admin priority.
+It did not check fair-share, restores, wrong clocks, urgency, bookings, prologs, MPI or tunnels.
+
+## The explorer
+
+At ab8e6c87, 5 of its first 1,000 mixed seeds failed. One is D54-3. The README lists the other four under E103, and they fail at 5501ddda too.
