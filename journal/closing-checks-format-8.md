@@ -103,3 +103,4 @@ It did not check fair-share, restores, wrong clocks, urgency, bookings, prologs,
 ## The explorer
 
 At ab8e6c87, 5 of its first 1,000 mixed seeds failed. One is D54-3. The README lists the other four under E103, and they fail at 5501ddda too.
+All of 300 seeds passed with `--slurm`, and all of 300 with `--plain-accounts`.
