@@ -1,12 +1,14 @@
 package tunnel
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tutti/internal/contract/tether"
@@ -91,7 +93,30 @@ func (p *pair) end(lost bool) {
 func TestASenderLeavesAServiceForWhichNoBytesWait(t *testing.T) {
 	p := newPair(t, "no address", true, earliness)
 	p.send(0).Close()
+	p.await("the tunnel", p.near.inTouch)
+	p.near.mu.Lock()
+	for s := range p.near.sessions {
+		if _, err := s.OpenStream(t.Context()); err != nil { // This one is left unfinished.
+			t.Error(err)
+		}
+	}
+	p.near.mu.Unlock()
 	p.end(false)
+}
+
+func TestTheWaitForAReaderBeginsAgainAtEachRead(t *testing.T) {
+	for event, want := range map[string]time.Duration{"nothing": earliness, "a read": time.Minute + earliness, "the line's end": time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			hearing, cut := context.WithCancel(t.Context())
+			defer cut()
+			s, began := &session{line: &line{Conn: &tether.Conn{}}, notes: notes{hearing: hearing}}, time.Now()
+			time.AfterFunc(time.Minute, map[string]func(){"nothing": func() {}, "a read": func() { s.progress.Add(1) }, "the line's end": cut}[event])
+			s.awaitReader(earliness)
+			if took := time.Since(began); took < want || took > want+2*time.Second {
+				t.Errorf("with %s it took %v", event, took)
+			}
+		})
+	}
 }
 
 func TestBytesForAScriptThatNeverListensAreRecordedAsLost(t *testing.T) {
