@@ -33,7 +33,7 @@ In 53492542:
 - T31-1's expected failure became an ordinary test. T33-2's has no new one, but an older test of the same scene now depends on the fix, and the parent's test bounds the delay.
 - A test had forbidden the cancel of a waiting sender. That refusal was the bug T39-3, so the test rightly asks for the opposite.
 - **Two cases were dropped, and the new design does not justify that.** No test now shows that a read renews a reader's 10 minutes, or that a sender leaves a connection which is still open and empty. Nor does one show that an outage is left out of those minutes, as the manual says.
-  The first two have since been restored. Our first try at the second left the script's own socket open, and hung. The old code waited for such a socket too: the dropped case was an unfinished stream with no socket. The outage still has no test.
+  The first two have since been restored. Our first try at the second left the script's own socket open, and hung. The old code waited for such a socket too: the dropped case was an unfinished stream with no socket. The outage still has no test, nor has the end of that wait at the last read or the script's end. Another model read the two that were restored, and found them as strict.
 
 07bbb080 turned T26-7's expected failure into a test that the first try of `ready` after the script's exit decides. A slow try that holds a lock looks the same, so it was killed, and its sound workflow failed.
 That is [T22-2](bugs/bug-T22-2-second-try-kills-the-first.md) again, which the last release had fixed.

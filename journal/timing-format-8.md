@@ -31,6 +31,23 @@ These are all the runs, in the order of their seeds. Times are p99 in ms, unless
 - The host kept the cores waiting for 177 s during the release's first run, which probably explains its 220 ms at the peak.
 - The tunnel's load failed once on each commit, with a refused connection in its script. We did not trace that.
 
+## Against the first complete version
+
+df2b58bb has the last change of behaviour. It ran in turn with 9f65240 on the same kind of machine and the same seeds, with its own scripts and `gen`. The older one has no `facilities`.
+
+| load | 9f65240 | df2b58bb |
+| --- | --- | --- |
+| T, `agree-far` | 137, 77.9, 70.0 | 19.9, 11.7, 12.9 |
+| gap between starts | 26.1, 27.5, 21.8 | 8.6, 5.5, 7.9 |
+| T, `sustained-far` | 208, 264, 152 | 69.0, 46.3, 51.9 |
+| slowest answer, `failover-far` | 1,301, 1,371, 1,352 | 298, 311, 311 |
+| any answer, `peak` | 21.2, 24.5, 29.3 | 78.4, 31.2, 28.8 |
+| MB of a cluster's replica at that peak | 149, 148, 155 | 340, 329, 336 |
+| CPU seconds for all four loads | 358, 353, 346 | 542, 548, 548 |
+| T, `facilities 20 16` | | 104.5, 106.5, 105.4 |
+
+So T is agreed four to six times as fast, and a failover is four times as short. An answer at the peak is no faster, and the site takes twice the memory and half as much CPU again.
+
 ## Simulations
 
 `coupling target` gave the same figures as at c261a5a2, to the last digit, on seeds 5301 to 5305. So nothing since has changed a start on that load.
