@@ -113,7 +113,7 @@ func TestASignalComesOnceThroughRetriesAndFailures(t *testing.T) {
 	s := newSite(t)
 	s.writeScripts("")
 	for _, scripts := range [][]string{{"exec ./listen job"}, {"exec ./listen first", "exec ./listen second"}} {
-		s.submit(s.spec(1, time.Hour, scripts...))
+		s.running(s.spec(1, time.Hour, scripts...))
 	}
 	s.names("ready", 3)
 	send := func() {
