@@ -213,17 +213,20 @@ func TestBridgeLetsAQOSPassItsPartitionsLimits(t *testing.T) {
 	s.finish(s.submit(s.charged("true", 2, "", "brief", "long")).Id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestBridgeNeedsNoPilotForAListenerThatIsLate(t *testing.T) {
+func TestBridgeKeepsAPilotOnlyUntilALateListenerHasItsBytes(t *testing.T) {
 	home, coast, s := newBridgedHost(t)
 	spec := home.across(coast, "echo ${TUTTI_LEADS%,*}:$TUTTI_PORT > address; sleep 600", "#!/bin/bash\nhead -c 1000000 /dev/zero > /dev/tcp/${TUTTI_LEADS%,*}/$TUTTI_PORT; echo > sent")
 	spec.Limit = 300
-	home.submit(spec)
+	id := home.submit(spec).Id
 	coast.read("sent")
-	s.within("freeing the nodes", time.Now(), s.nothingLeft(), time.Minute)
+	home.await(id, "the sender's exit", func(job *tuttiv1.Job) bool {
+		return strings.Contains(job.Summary.Reason, "last bytes have yet to reach")
+	})
 	heard := make(chan string, 1)
 	serveAll(t, must(net.Listen("tcp", home.read("address")))(t), func(conn net.Conn) { heard <- fmt.Sprint(io.Copy(io.Discard, conn)) })
 	home.eventually("the message", func() bool { return len(heard) > 0 })
 	home.sh.shows(<-heard, "^1000000 <nil>$")
+	s.within("freeing the nodes", time.Now(), s.nothingLeft(), time.Minute)
 }
 
 func TestBridgeBlamesNoScriptThatIsSignalledJustBeforeItsWatchdog(t *testing.T) {

@@ -58,3 +58,13 @@ F112's expected failure asked that Slurm keep the pilot past its limit. Those no
 
 Before the change, a workflow whose sender reached its limit with a line undelivered was `completed`. A tester, which is a model, then tried 13 healthy patterns, and cuts with either porter or both agents killed.
 It found no silent loss and no false failure. It did not try Slurm, or T31-1.
+
+## What the full checks showed
+
+`TestBridgeNeedsNoPilotForAListenerThatIsLate` failed, as it had to: it asked that a pilot leave as soon as its bytes had reached the far porter, and the rule now keeps it until they are in the reader's socket.
+That is the rule's price. A sender whose reader listens late keeps its nodes for up to 10 minutes, where the last release freed them at once. Its successor asks for every byte, and for the nodes within a minute of that.
+
+We tried twice to keep the old test's other half, that the bytes outlive the pilot. Neither try passed, and neither is traced:
+
+- When the waiting piece was cancelled at once, its nodes were free in 0.5 s, but the late listener got nothing in a minute. The bytes may not have crossed yet.
+- When that piece had a limit of 15 s, its pilot was still there after about 45 s. Slurm's limits are whole minutes, which may be why.
