@@ -63,6 +63,8 @@ func TestErrandsAreRestoredWhole(t *testing.T) {
 // After a start, a replica waits to hear from all that have a vote. So two can serve only if they still know that the third has none.
 func TestADemotedReplicaIsNotWaitedFor(t *testing.T) {
 	ctx, f, _ := openErrands(t, unpack)
+	// To the fixture, every machine has booted since it was written. With no other scheduler up, only an admin can vouch for the clock.
+	f.run(t, "confirm-clock")
 	for _, number := range []string{"1", "2"} {
 		replica := exec.CommandContext(ctx, must(os.Executable()), "replica", "sedge", number, "--dir", string(f.dir))
 		check(replica.Start())
