@@ -4,7 +4,7 @@ package endpoint
 // partner.proto and of what package crossing lets through. It has nothing to do with the stored format.
 const (
 	PartnerProtocols = "tutti-partner/"
-	PartnerProtocol  = PartnerProtocols + "3"
+	PartnerProtocol  = PartnerProtocols + "4"
 	// PassageProtocol is that of a further connection between them, for one tunnel or visit.
 	PassageProtocol = PartnerProtocol + "/passage"
 )

@@ -46,7 +46,16 @@ type CopyOrder struct {
 	// Partner is the number of the workflow's home, or zero if it is this site.
 	Partner int32 `protobuf:"varint,11,opt,name=partner,proto3" json:"partner,omitempty"`
 	// Stop ends the transfer for good, and removes its partial files.
-	Stop          bool `protobuf:"varint,12,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop bool `protobuf:"varint,12,opt,name=stop,proto3" json:"stop,omitempty"`
+	// Job and array are ids at the workflow's home. The array is zero for a job that is no task.
+	Job   uint64 `protobuf:"varint,13,opt,name=job,proto3" json:"job,omitempty"`
+	Array uint64 `protobuf:"varint,14,opt,name=array,proto3" json:"array,omitempty"`
+	// Outputs has the piece's stage_out, in the order for its inputs.
+	Outputs []string `protobuf:"bytes,15,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// Fetch marks results that their owner has asked for again.
+	Fetch bool `protobuf:"varint,16,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// Moves counts the times that the transfer was stuck. Each picks other machines.
+	Moves         uint32 `protobuf:"varint,17,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +174,41 @@ func (x *CopyOrder) GetStop() bool {
 	return false
 }
 
+func (x *CopyOrder) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *CopyOrder) GetArray() uint64 {
+	if x != nil {
+		return x.Array
+	}
+	return 0
+}
+
+func (x *CopyOrder) GetOutputs() []string {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *CopyOrder) GetFetch() bool {
+	if x != nil {
+		return x.Fetch
+	}
+	return false
+}
+
+func (x *CopyOrder) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
 // CopyReport answers a CopyOrder.
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +224,13 @@ type CopyReport struct {
 	// Connected is set while the two ends hear each other.
 	Connected bool `protobuf:"varint,7,opt,name=connected,proto3" json:"connected,omitempty"`
 	// Changed names a file that changed while it was read. Another try may succeed.
-	Changed       string `protobuf:"bytes,8,opt,name=changed,proto3" json:"changed,omitempty"`
+	Changed string `protobuf:"bytes,8,opt,name=changed,proto3" json:"changed,omitempty"`
+	// Note says what the job's owner should know of a transfer that has succeeded.
+	Note string `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`
+	// Missing is set if the only trouble is that some named results do not exist.
+	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Steps counts what both ends have listed and hashed in this try. It grows while they work and no bytes cross.
+	Steps         int64 `protobuf:"varint,11,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +319,27 @@ func (x *CopyReport) GetChanged() string {
 		return x.Changed
 	}
 	return ""
+}
+
+func (x *CopyReport) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *CopyReport) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+func (x *CopyReport) GetSteps() int64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
 }
 
 // CopyFrame is what the two ends say to each other. An empty one shows that its sender is alive.
@@ -622,7 +693,7 @@ var File_tutti_wire_staging_proto protoreflect.FileDescriptor
 const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/staging.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xa9\x02\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x97\x03\n" +
 	"\tCopyOrder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -636,7 +707,12 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\x03R\x05limit\x12\x18\n" +
 	"\apartner\x18\v \x01(\x05R\apartner\x12\x12\n" +
-	"\x04stop\x18\f \x01(\bR\x04stop\"\xd5\x01\n" +
+	"\x04stop\x18\f \x01(\bR\x04stop\x12\x10\n" +
+	"\x03job\x18\r \x01(\x04R\x03job\x12\x14\n" +
+	"\x05array\x18\x0e \x01(\x04R\x05array\x12\x18\n" +
+	"\aoutputs\x18\x0f \x03(\tR\aoutputs\x12\x14\n" +
+	"\x05fetch\x18\x10 \x01(\bR\x05fetch\x12\x14\n" +
+	"\x05moves\x18\x11 \x01(\rR\x05moves\"\x99\x02\n" +
 	"\n" +
 	"CopyReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
@@ -646,7 +722,11 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x19\n" +
 	"\bleft_out\x18\x06 \x01(\tR\aleftOut\x12\x1c\n" +
 	"\tconnected\x18\a \x01(\bR\tconnected\x12\x18\n" +
-	"\achanged\x18\b \x01(\tR\achanged\"\xc6\x05\n" +
+	"\achanged\x18\b \x01(\tR\achanged\x12\x12\n" +
+	"\x04note\x18\t \x01(\tR\x04note\x12\x18\n" +
+	"\amissing\x18\n" +
+	" \x01(\bR\amissing\x12\x14\n" +
+	"\x05steps\x18\v \x01(\x03R\x05steps\"\xc6\x05\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.tutti.wire.CopyFrame.EntryR\aentries\x12.\n" +

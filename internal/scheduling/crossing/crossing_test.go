@@ -76,8 +76,8 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version3 = "10efc6ffe71e4fc7"
-	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version3 {
+	const version4 = "419194060da724a9"
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version4 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}
 }

@@ -20,7 +20,7 @@ func (l *link) copy(sent *wire.CopyOrder) {
 	if err == nil && (order.Script == nil || proto.Size(order) > jobspec.MaxSize) {
 		err = errMalformed
 	}
-	if err = cmp.Or(err, jobspec.CanStage(l.cluster), jobspec.CheckStaged(order.Paths)); err != nil {
+	if err = cmp.Or(err, jobspec.CanStage(l.cluster), jobspec.CheckStaged(order.Paths), jobspec.CheckStaged(order.Outputs)); err != nil {
 		l.tell(&wire.ToParent{Body: &wire.ToParent_Copied{Copied: &wire.CopyReport{Token: order.Token, Finished: true, Trouble: err.Error()}}})
 		return
 	}

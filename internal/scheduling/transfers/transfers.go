@@ -42,8 +42,12 @@ type Transfer struct {
 	Results bool
 	// Home has the folder of submission, and Far the piece's.
 	Home, Far End
-	// Paths are clean.
-	Paths     []string
+	// Job is the workflow's id, and Array its array's or zero.
+	Job, Array uint64
+	// Paths are clean. So are Outputs, which are the piece's stage_out in the transfer of its inputs.
+	Paths, Outputs []string
+	// Fetch marks results that their owner has asked for again.
+	Fetch     bool
 	Submitted core.Time
 	// Changed is called after each report, and once it has finished.
 	Changed func()
@@ -114,7 +118,10 @@ func (q *Queue) keepGoing(t *Transfer) {
 }
 
 func (q *Queue) order(t *Transfer, stop bool) error {
-	home := &wire.CopyOrder{Token: t.token, Id: t.ID, Results: t.Results, Owner: t.User, Paths: t.Paths, Stop: stop}
+	home := &wire.CopyOrder{
+		Token: t.token, Id: t.ID, Results: t.Results, Owner: t.User, Paths: t.Paths, Stop: stop,
+		Job: t.Job, Array: t.Array, Outputs: t.Outputs, Fetch: t.Fetch,
+	}
 	far := proto.CloneOf(home)
 	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
 	far.Sends, far.Script, far.Earlier = t.Results, t.Far.Script, t.earlier
