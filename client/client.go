@@ -82,6 +82,7 @@ func (c *Client) ClusterNames() []string {
 }
 
 // OverSSH reports whether one of those is reached through ssh. A script there has no use for this machine's folders and variables.
+// It knows of a cluster that is newer than the credential only after AllClusters.
 func (c *Client) OverSSH(cluster string) bool {
 	return c.first(func(s *scheduler) bool { return s.name == cluster && s.overSSH }) != nil
 }

@@ -469,7 +469,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // By says what has a line of its own.
@@ -523,7 +523,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Partner_State int32
@@ -576,7 +576,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -651,7 +651,9 @@ type JobSpec struct {
 	SubmittedBy string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	// StageDir is the folder of submission, as an absolute path. It is set if any script has stage_in or stage_out, and only then.
 	// The job goes to the parent. Only its owner and admins see it.
-	StageDir      string `protobuf:"bytes,5800,opt,name=stage_dir,json=stageDir,proto3" json:"stage_dir,omitempty"`
+	StageDir string `protobuf:"bytes,5800,opt,name=stage_dir,json=stageDir,proto3" json:"stage_dir,omitempty"`
+	// StageHome may go with it.
+	StageHome     *StageHome `protobuf:"bytes,5801,opt,name=stage_home,json=stageHome,proto3" json:"stage_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,13 @@ func (x *JobSpec) GetStageDir() string {
 		return x.StageDir
 	}
 	return ""
+}
+
+func (x *JobSpec) GetStageHome() *StageHome {
+	if x != nil {
+		return x.StageHome
+	}
+	return nil
 }
 
 // StaleTry is the detail of an error for a try that may be older than a refusal of its key.
@@ -3352,18 +3361,83 @@ func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
 	return nil
 }
 
+// StageHome says how files are written in a job's stage_dir. It is fixed when the job is submitted.
+type StageHome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Umask and gid are the submitter's. If they are unset, the scheduler takes those of the job's scripts.
+	Umask *uint32 `protobuf:"varint,1,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	Gid   *uint32 `protobuf:"varint,2,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	// Cluster is the one whose machines read and write that folder. The scheduler sets it, whatever was sent.
+	Cluster       string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageHome) Reset() {
+	*x = StageHome{}
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageHome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageHome) ProtoMessage() {}
+
+func (x *StageHome) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageHome.ProtoReflect.Descriptor instead.
+func (*StageHome) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StageHome) GetUmask() uint32 {
+	if x != nil && x.Umask != nil {
+		return *x.Umask
+	}
+	return 0
+}
+
+func (x *StageHome) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
+func (x *StageHome) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 type RouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Env has the sender's own variables, as NAME=value entries, if a script is to inherit them.
-	Env           [][]byte `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty"`
+	Env [][]byte `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty"`
+	// Without a sender, a job is refused if env could reach a cluster behind ssh, or a piece has both near and far options.
+	Sender        *RouteRequest_Sender `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3449,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3462,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RouteRequest) GetSpec() *JobSpec {
@@ -3405,6 +3479,13 @@ func (x *RouteRequest) GetEnv() [][]byte {
 	return nil
 }
 
+func (x *RouteRequest) GetSender() *RouteRequest_Sender {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scheduler is the number of the one that takes the job.
@@ -3416,14 +3497,17 @@ type RouteResponse struct {
 	Env      []string `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
 	Warnings []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Patterns has, for each piece, what `tutti submit` would set in its script.
-	Patterns      []bool `protobuf:"varint,5,rep,packed,name=patterns,proto3" json:"patterns,omitempty"`
+	Patterns []bool `protobuf:"varint,5,rep,packed,name=patterns,proto3" json:"patterns,omitempty"`
+	// Spec answers a request that has a sender, in place of env and patterns. It is the job to submit. A script on one of the site's
+	// own clusters has the sender's folder, umask, group and variables. One at a partner or behind ssh has only what was named.
+	Spec          *JobSpec `protobuf:"bytes,6,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3519,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3532,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteResponse) GetScheduler() int32 {
@@ -3486,6 +3570,13 @@ func (x *RouteResponse) GetPatterns() []bool {
 	return nil
 }
 
+func (x *RouteResponse) GetSpec() *JobSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
 type RetryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3497,7 +3588,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3600,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3613,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetryRequest) GetId() uint64 {
@@ -3548,7 +3639,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3651,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3664,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetryResponse) GetJob() *Summary {
@@ -3592,7 +3683,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3695,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3708,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -3645,7 +3736,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3748,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3761,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -3726,7 +3817,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3829,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3842,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -3777,7 +3868,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3880,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3893,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -3835,7 +3926,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3938,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3951,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -3923,7 +4014,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4026,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4039,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -3977,7 +4068,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4080,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4093,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -4023,7 +4114,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4126,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4139,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -4091,7 +4182,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4194,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4207,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Details) GetId() uint64 {
@@ -4220,7 +4311,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4323,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4336,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Paths) GetDir() string {
@@ -4305,7 +4396,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4408,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4421,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -4363,7 +4454,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4466,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4479,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -4439,7 +4530,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4542,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4555,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -4583,7 +4674,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4686,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4699,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -4654,7 +4745,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4757,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4770,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -4791,7 +4882,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4803,7 +4894,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4816,7 +4907,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -4849,7 +4940,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +4952,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +4965,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -4914,7 +5005,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5017,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5030,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -4973,7 +5064,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5076,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5089,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -5077,7 +5168,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5180,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5193,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -5141,7 +5232,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +5244,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +5257,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EventsRequest) GetAfter() string {
@@ -5205,7 +5296,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5308,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5321,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EventsResponse) GetEvents() []*JobEvent {
@@ -5287,7 +5378,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5299,7 +5390,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5403,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *JobEvent) GetNumber() uint64 {
@@ -5407,7 +5498,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5510,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +5523,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -5474,7 +5565,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5577,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5590,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -5554,7 +5645,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5657,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5670,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -5603,7 +5694,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5615,7 +5706,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5628,7 +5719,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -5674,7 +5765,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +5777,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +5790,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type NodesResponse struct {
@@ -5727,7 +5818,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5830,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +5843,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5834,7 +5925,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5846,7 +5937,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5859,7 +5950,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -5945,7 +6036,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5957,7 +6048,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5970,7 +6061,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -6023,7 +6114,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +6126,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +6139,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -6067,7 +6158,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6079,7 +6170,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6092,7 +6183,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Window) GetName() string {
@@ -6143,7 +6234,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6246,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6259,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -6202,7 +6293,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +6305,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +6318,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -6263,7 +6354,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6275,7 +6366,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6288,7 +6379,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Reservation) GetName() string {
@@ -6384,7 +6475,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6396,7 +6487,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6409,7 +6500,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -6472,7 +6563,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6575,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6588,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -6525,7 +6616,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6537,7 +6628,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6550,7 +6641,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -6644,7 +6735,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6656,7 +6747,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6669,7 +6760,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -6692,7 +6783,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +6795,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6808,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -6757,7 +6848,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6769,7 +6860,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6782,7 +6873,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6858,7 +6949,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6870,7 +6961,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6883,7 +6974,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -6950,7 +7041,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6962,7 +7053,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6975,7 +7066,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Partner) GetName() string {
@@ -7051,7 +7142,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7063,7 +7154,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7076,7 +7167,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -7115,7 +7206,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7127,7 +7218,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7140,7 +7231,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -7260,7 +7351,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7363,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7376,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -7346,7 +7437,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7358,7 +7449,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7371,7 +7462,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -7390,7 +7481,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7402,7 +7493,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7415,7 +7506,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -7442,7 +7533,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7454,7 +7545,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7467,7 +7558,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Standing) GetAccount() string {
@@ -7526,7 +7617,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7538,7 +7629,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7551,7 +7642,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -7596,7 +7687,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7608,7 +7699,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7621,7 +7712,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -7664,7 +7755,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7767,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7727,7 +7818,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7739,7 +7830,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7790,6 +7881,77 @@ func (x *SubmitBatchResponse_Result) GetExpired() *Expired {
 	return nil
 }
 
+// Sender describes the process that submits the job.
+type RouteRequest_Sender struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Dir is its working folder, as an absolute path with no links in it.
+	Dir   string  `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Umask *uint32 `protobuf:"varint,2,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	Gid   *uint32 `protobuf:"varint,3,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	// CleanEnv has the indices of the pieces that are to inherit no variables.
+	CleanEnv      []int32 `protobuf:"varint,4,rep,packed,name=clean_env,json=cleanEnv,proto3" json:"clean_env,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteRequest_Sender) Reset() {
+	*x = RouteRequest_Sender{}
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteRequest_Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteRequest_Sender) ProtoMessage() {}
+
+func (x *RouteRequest_Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteRequest_Sender.ProtoReflect.Descriptor instead.
+func (*RouteRequest_Sender) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26, 0}
+}
+
+func (x *RouteRequest_Sender) GetDir() string {
+	if x != nil {
+		return x.Dir
+	}
+	return ""
+}
+
+func (x *RouteRequest_Sender) GetUmask() uint32 {
+	if x != nil && x.Umask != nil {
+		return *x.Umask
+	}
+	return 0
+}
+
+func (x *RouteRequest_Sender) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
+func (x *RouteRequest_Sender) GetCleanEnv() []int32 {
+	if x != nil {
+		return x.CleanEnv
+	}
+	return nil
+}
+
 // Refusal has a Connect code, and the cause.
 type ChangeResponse_Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7803,7 +7965,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7815,7 +7977,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7828,7 +7990,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -7870,7 +8032,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7882,7 +8044,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7895,7 +8057,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -7924,7 +8086,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7936,7 +8098,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[86]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7949,7 +8111,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -7986,7 +8148,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7998,7 +8160,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8011,7 +8173,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -8048,7 +8210,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[88]
+	mi := &file_tutti_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8060,7 +8222,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[88]
+	mi := &file_tutti_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8073,7 +8235,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -8101,7 +8263,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xd5\a\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x8a\b\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -8139,7 +8301,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
 	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
 	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\x12\x1c\n" +
-	"\tstage_dir\x18\xa8- \x01(\tR\bstageDirB\n" +
+	"\tstage_dir\x18\xa8- \x01(\tR\bstageDir\x123\n" +
+	"\n" +
+	"stage_home\x18\xa9- \x01(\v2\x13.tutti.v1.StageHomeR\tstageHomeB\n" +
 	"\n" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
@@ -8382,16 +8546,31 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
 	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\x12+\n" +
-	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"G\n" +
+	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"i\n" +
+	"\tStageHome\x12\x19\n" +
+	"\x05umask\x18\x01 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x15\n" +
+	"\x03gid\x18\x02 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\aclusterB\b\n" +
+	"\x06_umaskB\x06\n" +
+	"\x04_gid\"\xfb\x01\n" +
 	"\fRouteRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x10\n" +
-	"\x03env\x18\x02 \x03(\fR\x03env\"\x89\x01\n" +
+	"\x03env\x18\x02 \x03(\fR\x03env\x125\n" +
+	"\x06sender\x18\x03 \x01(\v2\x1d.tutti.v1.RouteRequest.SenderR\x06sender\x1a{\n" +
+	"\x06Sender\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\tR\x03dir\x12\x19\n" +
+	"\x05umask\x18\x02 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x15\n" +
+	"\x03gid\x18\x03 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x1b\n" +
+	"\tclean_env\x18\x04 \x03(\x05R\bcleanEnvB\b\n" +
+	"\x06_umaskB\x06\n" +
+	"\x04_gid\"\xb0\x01\n" +
 	"\rRouteResponse\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\x05R\tscheduler\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x10\n" +
 	"\x03env\x18\x03 \x03(\tR\x03env\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x12\x1a\n" +
-	"\bpatterns\x18\x05 \x03(\bR\bpatterns\"4\n" +
+	"\bpatterns\x18\x05 \x03(\bR\bpatterns\x12%\n" +
+	"\x04spec\x18\x06 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"4\n" +
 	"\fRetryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\"4\n" +
@@ -8844,7 +9023,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -8880,218 +9059,223 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*SubmitResponse)(nil),             // 31: tutti.v1.SubmitResponse
 	(*SubmitBatchRequest)(nil),         // 32: tutti.v1.SubmitBatchRequest
 	(*SubmitBatchResponse)(nil),        // 33: tutti.v1.SubmitBatchResponse
-	(*RouteRequest)(nil),               // 34: tutti.v1.RouteRequest
-	(*RouteResponse)(nil),              // 35: tutti.v1.RouteResponse
-	(*RetryRequest)(nil),               // 36: tutti.v1.RetryRequest
-	(*RetryResponse)(nil),              // 37: tutti.v1.RetryResponse
-	(*PlanRequest)(nil),                // 38: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 39: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 40: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 41: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 42: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 43: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 44: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 45: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 46: tutti.v1.Details
-	(*Paths)(nil),                      // 47: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 48: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 49: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 50: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 51: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 52: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 53: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 54: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 55: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 56: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 57: tutti.v1.HistoryResponse
-	(*EventsRequest)(nil),              // 58: tutti.v1.EventsRequest
-	(*EventsResponse)(nil),             // 59: tutti.v1.EventsResponse
-	(*JobEvent)(nil),                   // 60: tutti.v1.JobEvent
-	(*Expired)(nil),                    // 61: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 62: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 63: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 64: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 65: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 66: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 67: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 68: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 69: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 70: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 71: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 72: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 73: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 74: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 75: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 76: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 77: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 78: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 79: tutti.v1.Offer
-	(*Terms)(nil),                      // 80: tutti.v1.Terms
-	(*Partner)(nil),                    // 81: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 82: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 83: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 84: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 85: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 86: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 87: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 88: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 89: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 90: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 91: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 92: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 93: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 94: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 95: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 96: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 97: tutti.v1.Terms.Cluster
+	(*StageHome)(nil),                  // 34: tutti.v1.StageHome
+	(*RouteRequest)(nil),               // 35: tutti.v1.RouteRequest
+	(*RouteResponse)(nil),              // 36: tutti.v1.RouteResponse
+	(*RetryRequest)(nil),               // 37: tutti.v1.RetryRequest
+	(*RetryResponse)(nil),              // 38: tutti.v1.RetryResponse
+	(*PlanRequest)(nil),                // 39: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 40: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 41: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 42: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 43: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 44: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 45: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 46: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 47: tutti.v1.Details
+	(*Paths)(nil),                      // 48: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 49: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 50: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 51: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 52: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 53: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 54: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 55: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 56: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 57: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 58: tutti.v1.HistoryResponse
+	(*EventsRequest)(nil),              // 59: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 60: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 61: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 62: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 63: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 64: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 65: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 66: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 67: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 68: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 69: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 70: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 71: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 72: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 73: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 74: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 75: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 76: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 77: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 78: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 79: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 80: tutti.v1.Offer
+	(*Terms)(nil),                      // 81: tutti.v1.Terms
+	(*Partner)(nil),                    // 82: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 83: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 84: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 85: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 86: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 87: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 88: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 89: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 90: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 91: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 92: tutti.v1.SubmitBatchResponse.Result
+	(*RouteRequest_Sender)(nil),        // 93: tutti.v1.RouteRequest.Sender
+	(*ChangeResponse_Refusal)(nil),     // 94: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 95: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 96: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 97: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 98: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 99: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
 	11,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
 	12,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
-	4,   // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	12,  // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
-	15,  // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	14,  // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	0,   // 7: tutti.v1.Piece.service_exit:type_name -> tutti.v1.ServiceExit
-	1,   // 8: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	18,  // 9: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	17,  // 10: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	90,  // 11: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
-	5,   // 12: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	16,  // 13: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	2,   // 14: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	24,  // 15: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	3,   // 16: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	23,  // 17: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	19,  // 18: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	14,  // 19: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	25,  // 20: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	22,  // 21: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	21,  // 22: tutti.v1.Summary.staging:type_name -> tutti.v1.Staging
-	20,  // 23: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	9,   // 24: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	27,  // 25: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	29,  // 26: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	14,  // 27: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	27,  // 28: tutti.v1.Job.last_runs:type_name -> tutti.v1.PieceRun
-	2,   // 29: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	28,  // 30: tutti.v1.PieceRun.files:type_name -> tutti.v1.FileIdentity
-	9,   // 31: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 32: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	9,   // 33: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	91,  // 34: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	9,   // 35: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 36: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
-	9,   // 37: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	3,   // 38: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	24,  // 39: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	26,  // 40: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	20,  // 41: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	61,  // 42: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	46,  // 43: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	61,  // 44: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	14,  // 45: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	47,  // 46: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	11,  // 47: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	12,  // 48: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	12,  // 49: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	20,  // 50: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	2,   // 51: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13,  // 52: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	13,  // 53: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	20,  // 54: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	6,   // 55: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	20,  // 56: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	92,  // 57: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	16,  // 58: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	20,  // 59: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	20,  // 60: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	60,  // 61: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
-	2,   // 62: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 63: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	64,  // 64: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	67,  // 65: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	70,  // 66: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	67,  // 67: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	93,  // 68: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 69: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	70,  // 70: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 71: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	94,  // 72: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	95,  // 73: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	73,  // 74: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	73,  // 75: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	78,  // 76: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	79,  // 77: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	81,  // 78: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	96,  // 79: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	97,  // 80: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 81: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	78,  // 82: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	80,  // 83: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	79,  // 84: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	84,  // 85: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 86: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	87,  // 87: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 88: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 89: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	61,  // 90: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	61,  // 91: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 92: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	30,  // 93: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	32,  // 94: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	34,  // 95: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
-	36,  // 96: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
-	38,  // 97: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	40,  // 98: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	42,  // 99: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	44,  // 100: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	48,  // 101: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	82,  // 102: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	85,  // 103: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	50,  // 104: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	52,  // 105: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	54,  // 106: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	88,  // 107: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	56,  // 108: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	58,  // 109: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
-	58,  // 110: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
-	62,  // 111: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	65,  // 112: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	68,  // 113: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	71,  // 114: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	76,  // 115: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	74,  // 116: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	31,  // 117: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	33,  // 118: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	35,  // 119: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
-	37,  // 120: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
-	39,  // 121: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	41,  // 122: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	43,  // 123: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	45,  // 124: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	49,  // 125: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	83,  // 126: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	86,  // 127: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	51,  // 128: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	53,  // 129: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	55,  // 130: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	89,  // 131: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	57,  // 132: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	59,  // 133: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
-	59,  // 134: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
-	63,  // 135: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	66,  // 136: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	69,  // 137: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	72,  // 138: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	77,  // 139: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	75,  // 140: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	117, // [117:141] is the sub-list for method output_type
-	93,  // [93:117] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	34,  // 3: tutti.v1.JobSpec.stage_home:type_name -> tutti.v1.StageHome
+	4,   // 4: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
+	12,  // 5: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
+	15,  // 6: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	14,  // 7: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	0,   // 8: tutti.v1.Piece.service_exit:type_name -> tutti.v1.ServiceExit
+	1,   // 9: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
+	18,  // 10: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	17,  // 11: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	91,  // 12: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	5,   // 13: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	16,  // 14: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	2,   // 15: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	24,  // 16: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	3,   // 17: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	23,  // 18: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	19,  // 19: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	14,  // 20: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	25,  // 21: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	22,  // 22: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	21,  // 23: tutti.v1.Summary.staging:type_name -> tutti.v1.Staging
+	20,  // 24: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	9,   // 25: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	27,  // 26: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	29,  // 27: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	14,  // 28: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	27,  // 29: tutti.v1.Job.last_runs:type_name -> tutti.v1.PieceRun
+	2,   // 30: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	28,  // 31: tutti.v1.PieceRun.files:type_name -> tutti.v1.FileIdentity
+	9,   // 32: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 33: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	9,   // 34: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	92,  // 35: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 36: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
+	93,  // 37: tutti.v1.RouteRequest.sender:type_name -> tutti.v1.RouteRequest.Sender
+	9,   // 38: tutti.v1.RouteResponse.spec:type_name -> tutti.v1.JobSpec
+	20,  // 39: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
+	9,   // 40: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 41: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	24,  // 42: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	26,  // 43: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 44: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	62,  // 45: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	47,  // 46: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	62,  // 47: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 48: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	48,  // 49: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 50: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 51: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 52: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 53: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 54: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 55: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 56: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 57: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 58: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 59: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	94,  // 60: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 61: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 62: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 63: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	61,  // 64: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 65: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 66: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	65,  // 67: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	68,  // 68: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	71,  // 69: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	68,  // 70: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	95,  // 71: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 72: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	71,  // 73: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 74: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	96,  // 75: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	97,  // 76: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	74,  // 77: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	74,  // 78: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	79,  // 79: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	80,  // 80: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	82,  // 81: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	98,  // 82: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	99,  // 83: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 84: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	79,  // 85: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	81,  // 86: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	80,  // 87: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	85,  // 88: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 89: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	88,  // 90: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 91: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 92: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	62,  // 93: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	62,  // 94: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 95: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	30,  // 96: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	32,  // 97: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	35,  // 98: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
+	37,  // 99: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
+	39,  // 100: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	41,  // 101: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	43,  // 102: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	45,  // 103: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	49,  // 104: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	83,  // 105: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	86,  // 106: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	51,  // 107: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	53,  // 108: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	55,  // 109: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	89,  // 110: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	57,  // 111: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	59,  // 112: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	59,  // 113: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	63,  // 114: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	66,  // 115: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	69,  // 116: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	72,  // 117: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	77,  // 118: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	75,  // 119: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	31,  // 120: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	33,  // 121: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	36,  // 122: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
+	38,  // 123: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
+	40,  // 124: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	42,  // 125: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	44,  // 126: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	46,  // 127: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	50,  // 128: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	84,  // 129: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	87,  // 130: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	52,  // 131: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	54,  // 132: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	56,  // 133: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	90,  // 134: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	58,  // 135: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	60,  // 136: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	60,  // 137: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	64,  // 138: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	67,  // 139: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	70,  // 140: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	73,  // 141: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	78,  // 142: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	76,  // 143: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	120, // [120:144] is the sub-list for method output_type
+	96,  // [96:120] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -9102,27 +9286,29 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[65].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[66].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[67].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[68].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
 		(*PartnersRequest_Resume)(nil),
 	}
+	file_tutti_v1_api_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   89,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -292,18 +292,14 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(options, func(option *tuttiv1.Piece) bool { return jobspec.Stages(option.Script) }) {
-		spec.StageDir = here
-	}
 	own := f.environment(v, spec.User)
 	folder, inherited, warn := jobenv.Within(here, f.folder), jobenv.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range spec.Pieces {
 		jobspec.CopyScriptBetween(piece, s.IsFar)
-	}
-	for _, piece := range options {
-		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
-			if s.IsFar(piece) {
+		for option := range jobspec.OwnScripts(piece) {
+			script := option.Script
+			if s.IsFar(option) {
 				f.placeAbroad(spec, script)
 				continue
 			}
@@ -323,6 +319,24 @@ func (f *specFlags) placeScripts(v *userVerb, s sbatch.Site, spec *tuttiv1.JobSp
 				script.Dir = folder
 			}
 			f.applyFlags(spec, script)
+		}
+	}
+	return fixStageDir(s, spec, here)
+}
+
+// fixStageDir names the folder of submission with no links, which may lead elsewhere by the time that results come.
+// The scripts that work in it, or below it, do the same.
+func fixStageDir(s sbatch.Site, spec *tuttiv1.JobSpec, here string) (err error) {
+	if !jobspec.StagesAny(spec) {
+		return nil
+	}
+	if spec.StageDir, err = filepath.EvalSymlinks(here); err != nil {
+		return err
+	}
+	spec.StageHome = &tuttiv1.StageHome{Umask: new(jobenv.Self().Umask), Gid: new(jobenv.Self().Gid)}
+	for option := range jobspec.EveryOption(spec.Pieces) {
+		if below, ok := strings.CutPrefix(option.Script.GetDir()+"/", here+"/"); ok && !s.IsFar(option) {
+			option.Script.Dir = jobenv.Within(spec.StageDir, below)
 		}
 	}
 	return nil

@@ -1,6 +1,5 @@
 """The client that programs use."""
 
-import base64
 import os
 import subprocess
 import warnings
@@ -11,7 +10,7 @@ from typing import Any, Self
 from . import _events
 from ._errors import Error, Refused, Unavailable
 from ._site import Deadline, Scheduler, Site
-from ._types import FINAL, JSON, Event, Job, Piece, Seconds, seconds
+from ._types import FINAL, JSON, Event, Job, Piece, Seconds, describe_sender, seconds
 
 # A job's id modulo this is the number of its scheduler.
 MAX_SCHEDULERS = 1000
@@ -67,19 +66,16 @@ class Client:
         spec |= {"after": [{"kind": "KIND_AFTER_OK", "job": _id(job)} for job in after_ok] + list(more.pop("after", ()))}
         spec |= {"array": {"indices": array, "throttle": more.pop("throttle", 0)} if array else None, **more}
         deadline = Deadline(self.timeout)
-        own = os.environb.items() if any(piece.inherits for piece in pieces) else ()
-        env = [base64.b64encode(b"=".join(variable)).decode() for variable in own]
-        route = self._site.ask_any("Route", {"spec": spec, "env": env}, deadline)
+        route = self._site.ask_any("Route", {"spec": spec, **describe_sender(pieces)}, deadline)
         for warning in route.get("warnings", ()):
             warnings.warn(warning, stacklevel=2)
-        spec["pieces"] = [piece.to_json(route.get("env", ()), route["patterns"][i]) for i, piece in enumerate(pieces)]
         # Nobody else can know a key that has just been drawn. The scheduler looks for any other on the whole site.
-        spec |= {"key": key or route["key"], "fresh_key": not key}
+        spec = route["spec"] | {"key": key or route["key"], "freshKey": not key}
         request = {"spec": spec, "sought": not key}
         scheduler = self._scheduler(route.get("scheduler", 0), deadline)
         while True:
             try:
-                answer = self._site.call(scheduler, "Submit", request, deadline, lambda: spec.update(fresh_key=False))
+                answer = self._site.call(scheduler, "Submit", request, deadline, lambda: spec.update(freshKey=False))
             except Error as error:
                 if (stale := error.details.get("tutti.v1.StaleTry")) is None:
                     error.key = spec["key"]

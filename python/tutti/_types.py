@@ -1,5 +1,6 @@
 """What is sent to a site and what comes back, and their forms in the API's JSON."""
 
+import base64
 import contextlib
 import os
 from collections.abc import Mapping, Sequence
@@ -32,8 +33,8 @@ class Piece:
     Without a script, the piece only occupies its nodes. The amounts are the least that each node must have, with
     memory in bytes. The script runs in `dir`, by default this folder. It gets this process's umask, its group,
     and the variables that `tutti submit` would pass on, with `env` laid over them. If `inherit_env` is false, it gets only
-    `env`. `output` may have patterns such as %j and %a. `more` takes any other fields of the API's Piece, and
-    `more_script` any of its Script.
+    `env`. At a partner or behind ssh it gets none of this process's, and `dir` is a folder there. `output` may have patterns
+    such as %j and %a. `more` takes any other fields of the API's Piece, and `more_script` any of its Script.
     """
 
     cluster: str
@@ -56,28 +57,31 @@ class Piece:
 
     @property
     def inherits(self) -> bool:
-        return self.script is not None and self.inherit_env and self._at_home
+        return self.script is not None and self.inherit_env and "env" not in self.more_script
 
-    @property
-    def _at_home(self) -> bool:
-        """A partner's site has other folders and accounts, and must not be shown this one's secrets."""
-        return all("/" not in way.get("cluster", "") for way in [{"cluster": self.cluster}, *self.more.get("or", ())])
-
-    def to_json(self, inherited: Sequence[str] = (), patterns: bool = False) -> JSON:
-        """The site says what is inherited, and whether there are patterns."""
+    def to_json(self) -> JSON:
+        """It has only what was named. The site adds what the script takes from this process."""
         plain = ("cluster", "nodes", "name", "cpus", "memory", "gpus", "gpu_type", "features", "service")
         piece: JSON = {name: getattr(self, name) for name in plain}
         if self.script is not None:
-            here = {"dir": str(Path(self.dir or "").absolute()), "umask": _umask(), "gid": os.getegid()}
             piece["script"] = {
                 "text": self.script,
-                **(here if self._at_home else {"dir": os.fspath(self.dir or "")}),
+                "dir": os.fspath(self.dir or ""),
                 "output": os.fspath(self.output),
-                "patterns": patterns,
-                "env": [*(inherited if self.inherits else ()), *(f"{name}={value}" for name, value in self.env.items())],
+                "env": [f"{name}={value}" for name, value in self.env.items()],
                 **self.more_script,
             }
         return {**piece, **self.more}
+
+
+def describe_sender(pieces: Sequence[Piece]) -> JSON:
+    """Returns the fields of a RouteRequest that are about this process."""
+    own = os.environb.items() if any(piece.inherits for piece in pieces) else ()
+    clean = [index for index, piece in enumerate(pieces) if not piece.inherits]
+    return {
+        "env": [base64.b64encode(b"=".join(variable)).decode() for variable in own],
+        "sender": {"dir": str(Path.cwd()), "umask": _umask(), "gid": os.getegid(), "clean_env": clean},
+    }
 
 
 @dataclass(frozen=True)

@@ -253,7 +253,8 @@ type SchedulerClient interface {
 	Submit(context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error)
 	// SubmitBatch submits jobs in order. Each is taken or refused by itself.
 	SubmitBatch(context.Context, *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error)
-	// Route says where to send a job, and draws a key for it. Any replica of any scheduler answers it, even with no leader.
+	// Route says where to send a job, draws a key for it, and gives its scripts what they take from their sender.
+	// Any replica of any scheduler answers it, even with no leader.
 	Route(context.Context, *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error)
 	// Retry submits again a job that did not complete, or the tasks of a finished array that did not. Repeating it gives the same new job.
 	Retry(context.Context, *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error)
@@ -332,7 +333,8 @@ type SchedulerHandler interface {
 	Submit(context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error)
 	// SubmitBatch submits jobs in order. Each is taken or refused by itself.
 	SubmitBatch(context.Context, *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error)
-	// Route says where to send a job, and draws a key for it. Any replica of any scheduler answers it, even with no leader.
+	// Route says where to send a job, draws a key for it, and gives its scripts what they take from their sender.
+	// Any replica of any scheduler answers it, even with no leader.
 	Route(context.Context, *tuttiv1.RouteRequest) (*tuttiv1.RouteResponse, error)
 	// Retry submits again a job that did not complete, or the tasks of a finished array that did not. Repeating it gives the same new job.
 	Retry(context.Context, *tuttiv1.RetryRequest) (*tuttiv1.RetryResponse, error)

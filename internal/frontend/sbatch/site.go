@@ -84,8 +84,20 @@ func Live(ctx context.Context, c *client.Client) Site {
 		}
 		return cluster, err
 	}
+	// The site refuses a far script that was taken for a near one, so an outage need not be waited out here.
+	lookAgain := sync.OnceFunc(func() {
+		ctx, cancel := context.WithTimeout(ctx, glancePatience)
+		defer cancel()
+		c.AllClusters(ctx)
+	})
 	return Site{
-		Clusters: c.ClusterNames(), OverSSH: c.OverSSH,
+		Clusters: c.ClusterNames(),
+		OverSSH: func(name string) bool {
+			if !slices.Contains(c.ClusterNames(), name) {
+				lookAgain()
+			}
+			return c.OverSSH(name)
+		},
 		Describe: func(name string) (Cluster, error) { return describe(ctx, name) },
 		Glance: func(name string) (Cluster, error) {
 			ctx, cancel := context.WithTimeout(ctx, glancePatience)

@@ -77,7 +77,7 @@ var fields = map[protoreflect.FullName]string{
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays submitted_by:stays stage_dir:stays grace:stays notify:stays notify_to:stays retry_on:stays retries:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays max_idle:stays reservation:barred book:barred`,
+		fresh_key:stays submitted_by:stays stage_dir:stays stage_home:stays grace:stays notify:stays notify_to:stays retry_on:stays retries:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays max_idle:stays reservation:barred book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays service_exit:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
 		prepare_limit account:barred partition:barred qos:barred exclude:barred`,

@@ -76,9 +76,22 @@ func Check(s *site.Site, group int, spec *tuttiv1.JobSpec, user string, admin bo
 	return nil
 }
 
-func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
+// CheckShape refuses a job with too few or too many pieces, or too many alternatives.
+func CheckShape(spec *tuttiv1.JobSpec) error {
 	if n := len(spec.GetPieces()); n == 0 || n > MaxPieces {
 		return fmt.Errorf("a job needs from 1 to %d pieces, not %d", MaxPieces, n)
+	}
+	for i, piece := range spec.Pieces {
+		if err := checkAlternatives(piece); err != nil {
+			return inPiece(spec.Pieces, i, err)
+		}
+	}
+	return nil
+}
+
+func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
+	if err := CheckShape(spec); err != nil {
+		return err
 	}
 	err := cmp.Or(
 		checkText("the name", spec.Name, MaxName),
@@ -99,14 +112,24 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	for i, piece := range spec.Pieces {
-		if err := checkOptions(s, piece, s.Policy.MaxLimit); err != nil {
+		if err := cmp.Or(checkClusters(s, piece), checkOptions(s, piece, s.Policy.MaxLimit)); err != nil {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}
 	if err := cmp.Or(checkNames(spec.Pieces), checkRoles(s, spec.Pieces), checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkNodeLosses(s, spec), checkBooking(s, spec), checkStaging(s, spec), checkUrgency(s, spec)); err != nil {
 		return err
 	}
-	return cmp.Or(checkReserved(spec), checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
+	return cmp.Or(checkReserved(spec), checkFar(s, spec), checkHome(spec), checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
+}
+
+// checkClusters comes before the other checks of a piece, since what a script may have depends on its cluster.
+func checkClusters(s *site.Site, piece *tuttiv1.Piece) error {
+	for n, option := range Options(piece) {
+		if option != nil && !Remote(option) && s.Cluster(option.Cluster) == nil {
+			return inOption(n, unknownCluster(s, option))
+		}
+	}
+	return nil
 }
 
 // inPiece says which piece an error is about, if there is a choice.

@@ -20,12 +20,16 @@ func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob, scripted 
 	case Remote(option):
 		return nil // Only the parent knows what its partners offer.
 	case c == nil:
-		return fmt.Errorf("unknown cluster %.80q%s", option.Cluster, suggest.Hint(option.Cluster, s.ClusterNames()))
+		return unknownCluster(s, option)
 	case c.Slurm != nil:
 		return cmp.Or(checkSlurmWords(c, option), suitsBridge(c, pieces, hetjob))
 	default:
 		return cmp.Or(checkSlurmWords(c, option), Fits(c, option), CheckSized(c, option, scripted))
 	}
+}
+
+func unknownCluster(s *site.Site, option *tuttiv1.Piece) error {
+	return fmt.Errorf("unknown cluster %.80q%s", option.Cluster, suggest.Hint(option.Cluster, s.ClusterNames()))
 }
 
 // checkShared refuses pieces that each fit, if those of some cluster do not all at once.

@@ -104,7 +104,7 @@ func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
 		return spec
 	}
 	shown := proto.CloneOf(spec)
-	shown.Key, shown.StageDir = "", ""
+	shown.Key, shown.StageDir, shown.StageHome = "", "", nil
 	dropScripts(shown.Pieces...)
 	return shown
 }

@@ -92,7 +92,7 @@ func TestAKeyIsRefusedIfAnyFieldDiffers(t *testing.T) {
 		fields := find(keyedJob()).ProtoReflect().Descriptor().Fields()
 		for i := range fields.Len() {
 			field := fields.Get(i)
-			if name := field.Name(); name == "key" || name == "user" || name == "comment" || name == "submitted_by" || name == "file" {
+			if name := field.Name(); name == "key" || name == "user" || name == "comment" || name == "submitted_by" || name == "stage_home" || name == "file" {
 				continue
 			}
 			if again(t, time.Second, func(s *spec) { alter(find(s).ProtoReflect(), field) }) == nil {

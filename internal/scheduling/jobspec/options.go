@@ -15,10 +15,17 @@ import (
 
 func overSSH(s *site.Site, piece *tuttiv1.Piece) bool { return s.Cluster(piece.Cluster).OverSSH() }
 
-// checkOptions checks a piece and its alternatives.
-func checkOptions(s *site.Site, piece *tuttiv1.Piece, maxLimit time.Duration) error {
+func checkAlternatives(piece *tuttiv1.Piece) error {
 	if n := len(piece.GetOr()); n > MaxAlternatives {
 		return fmt.Errorf("it has %d alternatives, over the limit of %d", n, MaxAlternatives)
+	}
+	return nil
+}
+
+// checkOptions checks a piece and its alternatives.
+func checkOptions(s *site.Site, piece *tuttiv1.Piece, maxLimit time.Duration) error {
+	if err := checkAlternatives(piece); err != nil {
+		return err
 	}
 	for n, option := range Options(piece) {
 		err := checkPiece(option)
@@ -34,7 +41,7 @@ func checkOptions(s *site.Site, piece *tuttiv1.Piece, maxLimit time.Duration) er
 		case piece.Script == nil && !OnlyEnv(script):
 			err = errors.New("it has a script, and its piece has none, so that may run nothing: give the script before the first alternative")
 		case n == 0 || !OnlyEnv(script):
-			err = cmp.Or(checkScript(script, Remote(option) || overSSH(s, option)), checkInputs(script.Inputs))
+			err = cmp.Or(checkScript(script, Far(s, option)), checkInputs(script.Inputs))
 		case piece.Script == nil:
 			err = errors.New("it sets variables, and the piece has no script to give them to")
 		default:
@@ -134,6 +141,7 @@ func tidy(s *site.Site, spec *tuttiv1.JobSpec) {
 		tidyStageIn(piece)
 	}
 	tidyNeeds(spec.Pieces)
+	tidyHome(s, spec)
 	if spec.Array != nil {
 		spec.Array.Indices = onOneLine(spec.Array.Indices)
 	}

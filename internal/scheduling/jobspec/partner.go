@@ -76,10 +76,8 @@ func SharesAcross(piece, option *tuttiv1.Piece) bool {
 	return piece.Script != nil && inheritsScript(option) && Remote(option) != Remote(piece)
 }
 
-// CopyScriptAcross gives each such alternative a copy, so that only those at home need be given the submitter's variables.
-func CopyScriptAcross(piece *tuttiv1.Piece) { CopyScriptBetween(piece, Remote) }
-
-// CopyScriptBetween does that for any way of telling far pieces from near ones.
+// CopyScriptBetween gives a copy of a piece's script to each alternative that shares it, if only one of the two is far.
+// Then only the near one need be given the submitter's variables.
 func CopyScriptBetween(piece *tuttiv1.Piece, isFar func(*tuttiv1.Piece) bool) {
 	for _, option := range piece.Or {
 		if piece.Script != nil && inheritsScript(option) && isFar(option) != isFar(piece) {

@@ -25,7 +25,7 @@ func TestAnAlternativeThatSharesAScriptAcrossSitesSharesItsPrepareLimit(t *testi
 		Cluster: "coast/p", PrepareLimit: 300, Script: &tuttiv1.Script{Text: "true", Prepare: "true"},
 		Or: []*tuttiv1.Piece{{Cluster: "a"}, {Cluster: "b", PrepareLimit: 30}},
 	}
-	CopyScriptAcross(piece)
+	CopyScriptBetween(piece, Remote)
 	tidyStageIn(piece)
 	if a, b := piece.Or[0].PrepareLimit, piece.Or[1].PrepareLimit; a != 300 || b != 30 {
 		t.Errorf("want the piece's 300 s and its own 30 s, got %v and %v", a, b)

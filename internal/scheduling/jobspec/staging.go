@@ -82,18 +82,6 @@ func CanStage(c *site.Cluster) error {
 	return nil
 }
 
-// StagingHome returns the cluster that is taken to see folders of submission, unless a job shows that another does. It may be nil.
-func StagingHome(s *site.Site) (home *site.Cluster) {
-	for _, c := range s.Clusters {
-		if c.Slurm == nil {
-			return c
-		} else if home == nil && CanStage(c) == nil {
-			home = c
-		}
-	}
-	return home
-}
-
 // CheckStaged refuses a stage_in or a stage_out with a path that leaves its folder, or lies within another.
 func CheckStaged(paths []string) error {
 	if len(paths) > MaxStaged {

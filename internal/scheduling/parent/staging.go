@@ -32,6 +32,9 @@ func (g *registry) sendCopy(cluster string, order *wire.CopyOrder) (sent bool, _
 	if c == nil {
 		return false, errors.New("this site no longer has a way there")
 	}
+	if c.Retired {
+		return false, errors.New(cluster + " is retired")
+	}
 	l := g.link(c.Group)
 	if l.parting.reason != "" && !order.Stop {
 		return false, errParted
@@ -40,24 +43,20 @@ func (g *registry) sendCopy(cluster string, order *wire.CopyOrder) (sent bool, _
 	return l.open, nil
 }
 
-// homeOf returns the end that has the folder of submission. That is on the cluster of a piece that works there, or else on the
-// site's first. The spec must have its scripts.
-func (g *registry) homeOf(spec *tuttiv1.JobSpec) transfers.End {
-	home := transfers.End{Cluster: cmp.Or(jobspec.StagingHome(g.site), g.site.Clusters[0]).Name, Script: &tuttiv1.Script{Dir: spec.StageDir}}
-	for _, piece := range slices.Backward(spec.Pieces) {
-		if script := piece.Script; script != nil {
-			home.Script.Umask, home.Script.Gid = cmp.Or(script.Umask, home.Script.Umask), cmp.Or(script.Gid, home.Script.Gid)
-			if c := g.site.Cluster(piece.Cluster); script.Dir == spec.StageDir && c != nil && jobspec.CanStage(c) == nil {
-				home.Cluster = piece.Cluster
-			}
-		}
+// homeOf returns the end that has the folder of submission. The spec is the job as it was asked for, with its scripts.
+func (g *registry) homeOf(asked *tuttiv1.JobSpec) transfers.End {
+	home := asked.StageHome
+	// Jobs of formats 1 to 8 have none. A retired cluster's place goes to the site's usual one, unless a piece was to work there.
+	if c := g.site.Cluster(home.GetCluster()); c == nil || c.Retired {
+		home = jobspec.HomeOf(g.site, asked)
 	}
-	return home
+	return transfers.End{Cluster: home.Cluster, Script: &tuttiv1.Script{Dir: asked.StageDir, Umask: home.Umask, Gid: home.Gid}}
 }
 
 // transferOf returns one for an option of a piece, with the script that it runs.
 func (g *registry) transferOf(spec *tuttiv1.JobSpec, option *tuttiv1.Piece, script *tuttiv1.Script, results bool) *transfers.Transfer {
-	far := transfers.End{Cluster: option.Cluster, Script: &tuttiv1.Script{Dir: script.Dir, Umask: script.Umask, Gid: script.Gid, Guest: script.Guest}}
+	home := g.homeOf(spec)
+	far := transfers.End{Cluster: option.Cluster, Script: &tuttiv1.Script{Dir: script.Dir, Umask: cmp.Or(script.Umask, home.Script.Umask), Gid: script.Gid, Guest: script.Guest}}
 	if strings.Contains(script.Dir, "$") {
 		if far.Script.Env = script.Env; option.Script != script {
 			far.Script.Env = slices.Concat(script.Env, option.Script.GetEnv())
@@ -67,7 +66,7 @@ func (g *registry) transferOf(spec *tuttiv1.JobSpec, option *tuttiv1.Piece, scri
 	if results {
 		paths = script.StageOut
 	}
-	return &transfers.Transfer{User: spec.User, Results: results, Home: g.homeOf(spec), Far: far, Paths: jobspec.CleanPaths(paths)}
+	return &transfers.Transfer{User: spec.User, Results: results, Home: home, Far: far, Paths: jobspec.CleanPaths(paths)}
 }
 
 // begin adds the transfers to the queue.
