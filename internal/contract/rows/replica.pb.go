@@ -150,7 +150,9 @@ type ReplicaState struct {
 	// Members has those of the applied entry, and each later change in the log. Formats before 8 have none.
 	Members []*wire.Members `protobuf:"bytes,14,rep,name=members,proto3" json:"members,omitempty"`
 	// Committed is the index of the last change that is known to be committed, which may be later than the applied entry.
-	Committed     uint64 `protobuf:"varint,15,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"varint,15,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Loss is the last term in which an admin had a replica vote that had lost its data, or 0.
+	Loss          uint64 `protobuf:"varint,16,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *ReplicaState) GetCommitted() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetLoss() uint64 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
 // ReplicaBatch is what a scheduler did in one batch. It takes one log entry, or
 // several if it is large.
 type ReplicaBatch struct {
@@ -359,9 +368,8 @@ type ReplicaLayouts struct {
 	// Edits has, for each cluster, how many layouts came before that one. An edit that
 	// is undone repeats a digest. Formats before 5 have none.
 	Edits []uint32 `protobuf:"varint,2,rep,packed,name=edits,proto3" json:"edits,omitempty"`
-	// Term is the last leader's, if it comes from the date, and Restore that leader's mark of a restore.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Restore       uint64 `protobuf:"varint,4,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Loss is the last ReplicaState.loss for which the scheduler has begun an epoch.
+	Loss          uint64 `protobuf:"varint,5,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,16 +418,9 @@ func (x *ReplicaLayouts) GetEdits() []uint32 {
 	return nil
 }
 
-func (x *ReplicaLayouts) GetTerm() uint64 {
+func (x *ReplicaLayouts) GetLoss() uint64 {
 	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReplicaLayouts) GetRestore() uint64 {
-	if x != nil {
-		return x.Restore
+		return x.Loss
 	}
 	return 0
 }
@@ -437,7 +438,7 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
 	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x1c\n" +
-	"\tauthority\x18\a \x01(\tR\tauthority\"\x98\x04\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\"\xac\x04\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -458,15 +459,15 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"uncompared\x12\x17\n" +
 	"\x06tabled\x18\x9c\x04 \x01(\x04R\x06tabled\x12-\n" +
 	"\amembers\x18\x0e \x03(\v2\x13.tutti.wire.MembersR\amembers\x12\x1c\n" +
-	"\tcommitted\x18\x0f \x01(\x04R\tcommitted\"r\n" +
+	"\tcommitted\x18\x0f \x01(\x04R\tcommitted\x12\x12\n" +
+	"\x04loss\x18\x10 \x01(\x04R\x04loss\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"`\n" +
 	"\x0eReplicaLayouts\x12\x18\n" +
 	"\alayouts\x18\x01 \x03(\tR\alayouts\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\arestore\x18\x04 \x01(\x04R\arestoreB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x04loss\x18\x05 \x01(\x04R\x04lossJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_replica_proto_rawDescOnce sync.Once

@@ -55,7 +55,9 @@ type ReplicaMessage struct {
 	// Hears has the other replicas that a follower has heard of late.
 	Hears []uint64 `protobuf:"varint,17,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// Filled says that the sender has some of the group's data. Only replica 1 is told.
-	Filled        bool `protobuf:"varint,18,opt,name=filled,proto3" json:"filled,omitempty"`
+	Filled bool `protobuf:"varint,18,opt,name=filled,proto3" json:"filled,omitempty"`
+	// Loss comes with each of Raft's messages, and is as in the sender's state.
+	Loss          uint64 `protobuf:"varint,19,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *ReplicaMessage) GetFilled() bool {
 	return false
 }
 
+func (x *ReplicaMessage) GetLoss() uint64 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -302,9 +311,7 @@ type Members struct {
 	// Outgoing has the earlier voters while a change is under way. A decision then needs a majority of each list.
 	Outgoing []uint64 `protobuf:"varint,2,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// Since is the entry that made the change. A group's first members have none.
-	Since *LogPosition `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
-	// GrownIn is the term in which a group of one gained a second voter.
-	GrownIn       uint64 `protobuf:"varint,4,opt,name=grown_in,json=grownIn,proto3" json:"grown_in,omitempty"`
+	Since         *LogPosition `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,13 +365,6 @@ func (x *Members) GetSince() *LogPosition {
 		return x.Since
 	}
 	return nil
-}
-
-func (x *Members) GetGrownIn() uint64 {
-	if x != nil {
-		return x.GrownIn
-	}
-	return 0
 }
 
 // LogPosition names a log entry. Positions are ordered by term, then index.
@@ -866,7 +866,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\xd1\x04\n" +
+	"tutti.wire\"\xe5\x04\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -887,13 +887,13 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x05acked\x18\x0f \x01(\x04R\x05acked\x12\x16\n" +
 	"\x06listed\x18\x10 \x01(\x04R\x06listed\x12\x14\n" +
 	"\x05hears\x18\x11 \x03(\x04R\x05hears\x12\x16\n" +
-	"\x06filled\x18\x12 \x01(\bR\x06filledB\x06\n" +
-	"\x04body\"\x87\x01\n" +
+	"\x06filled\x18\x12 \x01(\bR\x06filled\x12\x12\n" +
+	"\x04loss\x18\x13 \x01(\x04R\x04lossB\x06\n" +
+	"\x04body\"r\n" +
 	"\aMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x02 \x03(\x04R\boutgoing\x12-\n" +
-	"\x05since\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x05since\x12\x19\n" +
-	"\bgrown_in\x18\x04 \x01(\x04R\agrownIn\"7\n" +
+	"\x05since\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x05sinceJ\x04\b\x04\x10\x05\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"E\n" +

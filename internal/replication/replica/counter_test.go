@@ -19,6 +19,9 @@ import (
 // window is how many of the latest jobs have a live row.
 const window = 8
 
+// epochsKey has a status whose running jobs stand for the epochs that have begun.
+const epochsKey core.Key = "E"
+
 // A counter is a scheduler that numbers each new key from 1, and tells its agent.
 // A submission's priority is a count of further rows to save.
 type counter struct {
@@ -76,7 +79,10 @@ func (c *counter) Serve(call *core.Call) {
 	}
 	submit, ok := call.Request.(*tuttiv1.SubmitRequest)
 	if !ok {
-		c.env.Reply(call, &tuttiv1.StatusResponse{Queued: int32(c.count)}, nil)
+		status := &tuttiv1.StatusResponse{}
+		c.env.Get(epochsKey, status)
+		status.Queued = int32(c.count)
+		c.env.Reply(call, status, nil)
 		return
 	}
 	job, key := &tuttiv1.Summary{}, core.TextKey('K', submit.Spec.Key)
@@ -108,6 +114,13 @@ func countKeys(archive core.Archive) (proto.Message, error) {
 		status.Queued++
 		return true
 	})
+}
+
+// SkipNumbers counts an epoch, in a row.
+func (c *counter) SkipNumbers() {
+	row := &tuttiv1.StatusResponse{}
+	c.env.Get(epochsKey, row)
+	c.env.Put(epochsKey, &tuttiv1.StatusResponse{Running: row.Running + 1})
 }
 
 func (c *counter) Connected(core.Peer)              {}

@@ -36,20 +36,26 @@ func (g *group) check(err error) {
 	}
 }
 
-// restore gives every replica a new folder whose jobs go on from a number. It returns the old disks.
-func (g *group) restore(number uint64, marked bool) (old []*vfs.MemFS) {
-	g.powerCut()
+// restore gives a stopped replica a new folder whose jobs go on from a number.
+func (m *machine) restore(number uint64) {
 	value, _ := proto.Marshal(&tuttiv1.Summary{Id: number})
 	seed := []*wire.RowChange{{Key: []byte(core.NumberKey('a')), Value: value}}
 	for id := number - window + 1; id <= number; id++ {
 		seed = append(seed, &wire.RowChange{Key: []byte(core.NumberKey('j', id))})
 	}
+	m.disk = vfs.NewCrashableMem()
+	m.group.check(replica.Restore(m.config(), func(save func([]*wire.RowChange) error) error { return save(seed) }))
+}
+
+// restore does that for every replica, and returns the old disks.
+func (g *group) restore(number uint64, marked bool) (old []*vfs.MemFS) {
+	g.powerCut()
 	for _, m := range g.replicas() {
-		old, m.disk = append(old, m.disk), vfs.NewCrashableMem()
+		old = append(old, m.disk)
 		if marked {
 			m.least = &wire.Descent{Restore: number}
 		}
-		g.check(replica.Restore(m.config(), func(save func([]*wire.RowChange) error) error { return save(seed) }))
+		m.restore(number)
 	}
 	g.ledger.ids, g.ledger.keys = map[string]uint64{}, map[uint64]string{}
 	g.startAll()

@@ -65,7 +65,7 @@ func (h *host) numbered() uint64 {
 	return 0
 }
 
-// enrol saves the leader's layouts, at the start of each batch until it has.
+// enrol saves the leader's layouts, at the start of each batch until it has. It begins an epoch for a loss that has had none.
 //
 // A new cluster first waits to hear from the parent, and takes no job until then.
 // The parent tells clients of it from that moment, so no listing can miss its jobs.
@@ -83,15 +83,9 @@ func (h *host) enrol() {
 		return
 	}
 	h.enrolled = true
-	row := &rows.ReplicaLayouts{}
+	row := &rows.ReplicaLayouts{Loss: max(saved.Loss, h.replica.store.Loss())}
 	row.Layouts, row.Edits = config.Site.Layouts()
-	forgot := h.replica.store.WentBack()
-	if members := h.replica.store.Members(); consensus.Dated(h.term) && !members.Lone() {
-		row.Term, row.Restore = h.term, h.replica.store.Restore()
-		// A term leaps after a restore, which has moved the job numbers itself, or with most disks lost.
-		forgot = forgot || row.Restore == saved.Restore && consensus.Leapt(max(saved.Term, members.GrownIn), h.term)
-	}
-	if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && forgot {
+	if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && row.Loss > saved.Loss {
 		scheduler.SkipNumbers()
 	}
 	h.replica.store.Rejoin()

@@ -73,7 +73,7 @@ func (n *Node) carryOut(ready raft.Ready) {
 
 func (n *Node) save(m *raftpb.Message) {
 	if m.GetTerm() != 0 {
-		n.store.SetVote(m.GetTerm(), m.GetVote())
+		n.saveVote(m.GetTerm(), m.GetVote())
 	}
 	if !raft.IsEmptySnap(m.Snapshot) {
 		at := m.Snapshot.Metadata

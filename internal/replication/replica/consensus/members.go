@@ -64,10 +64,7 @@ func (n *Node) beginChange() {
 	if !n.mayChange() || members.Changing() {
 		return
 	}
-	next := &wire.Members{Voters: n.wantedVoters(members), Outgoing: members.Voters, GrownIn: members.GrownIn}
-	if members.Lone() {
-		next.GrownIn = n.leadership.term
-	}
+	next := &wire.Members{Voters: n.wantedVoters(members), Outgoing: members.Voters}
 	if !slices.Equal(next.Voters, members.Voters) && len(next.Voters) > 1 && next.Quorum(n.answering) {
 		n.proposeMembers(next)
 	}
@@ -76,7 +73,7 @@ func (n *Node) beginChange() {
 // finishChange has a leader leave a joint configuration.
 func (n *Node) finishChange() {
 	if members := n.store.Members(); members.Changing() && n.mayChange() {
-		n.proposeMembers(&wire.Members{Voters: members.Voters, GrownIn: members.GrownIn})
+		n.proposeMembers(&wire.Members{Voters: members.Voters})
 	}
 }
 

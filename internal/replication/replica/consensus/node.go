@@ -235,9 +235,11 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 		}
 	case raftpb.MsgSnap:
 		n.takeOffer(m)
+		n.hearLoss(m, wrapper.Loss)
 		return
 	}
 	n.step(m)
+	n.hearLoss(m, wrapper.Loss)
 	kind := m.GetType()
 	leads := (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && n.follows(m.GetFrom(), m.GetTerm())
 	if leads {
@@ -290,7 +292,7 @@ func (n *Node) addr(id uint64) core.Addr {
 func (n *Node) sendRaft(m *raftpb.Message) {
 	encoded, err := proto.Marshal(m)
 	n.store.Fail(err)
-	msg := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: encoded}}
+	msg := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: encoded}, Loss: n.store.Loss()}
 	if kind := m.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
 		msg.Least = n.least()
 	} else if isAck(m) {

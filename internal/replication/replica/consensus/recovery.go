@@ -87,8 +87,11 @@ var ErrWentBack = errors.New("its data lacks the last writes that it saved, so i
 func (n *Node) forgot() bool { return n.store.Empty() || n.store.WentBack() }
 
 // abstains reports whether this replica keeps out of elections. A majority that had forgotten would lose jobs in silence.
-func (n *Node) abstains() bool {
-	return !n.config.TrustDisk && (n.store.WentBack() || n.store.Empty() && !n.store.Inherited() && !n.othersRemember())
+func (n *Node) abstains() bool { return !n.config.TrustDisk && n.voteMayLose() }
+
+// voteMayLose reports whether this replica could help to elect a leader that lacks committed entries.
+func (n *Node) voteMayLose() bool {
+	return n.store.WentBack() || n.store.Empty() && !n.store.Inherited() && !n.othersRemember()
 }
 
 // Recovered reports whether recovery is over.
@@ -147,8 +150,12 @@ func (n *Node) heardEnough() bool {
 }
 
 func (n *Node) awaitsSurvivors() bool {
-	led := slices.ContainsFunc(n.recovery.reports, (*wire.RecoveryReport).GetLeading)
-	return n.config.TrustDisk && n.forgot() && !led && n.now().Sub(n.recovery.began) < survivorsWait
+	return n.config.TrustDisk && n.forgot() && !n.recovery.led() && n.now().Sub(n.recovery.began) < survivorsWait
+}
+
+// led reports whether a leader has reported, whose log has every committed entry.
+func (r *recovery) led() bool {
+	return slices.ContainsFunc(r.reports, (*wire.RecoveryReport).GetLeading)
 }
 
 // caughtUp reports whether the disk again has all that another's recovery could need.
@@ -195,12 +202,6 @@ func (n *Node) termFloor() uint64 {
 	}
 	return uint64(max(0, n.world.Wall().Seconds())) * termsPerSecond
 }
-
-// Dated reports whether a term comes from a floor.
-func Dated(term uint64) bool { return term >= 1<<32 }
-
-// Leapt reports whether a floor lies between the terms of two leaders. Elections alone go by far fewer.
-func Leapt(earlier, later uint64) bool { return Dated(later) && later >= earlier+termsPerSecond }
 
 func (n *Node) probe(p *peer) {
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Probe{Probe: &wire.RecoveryProbe{Nonce: n.recovery.nonce, FreshTerm: n.recovery.freshTerm}}})

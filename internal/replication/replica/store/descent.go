@@ -12,6 +12,12 @@ func (s *Store) Restore() uint64 { return s.state.Restore }
 // SetRestore changes what Restore returns, with the next write.
 func (s *Store) SetRestore(mark uint64) { s.state.Restore = mark }
 
+// Loss returns the last term in which the group went on without data that it had lost, or 0.
+func (s *Store) Loss() uint64 { return s.state.Loss }
+
+// SetLoss changes what Loss returns.
+func (s *Store) SetLoss(term uint64) { s.state.Loss, s.urgent = term, true }
+
 // Inherited reports whether the data is from a format before 5, and Vouch has not been called.
 func (s *Store) Inherited() bool { return s.state.Inherited }
 
@@ -43,5 +49,5 @@ func (s *Store) Forget(inherited bool) {
 	s.Install(&wire.LogPosition{}, nil)
 	s.SetVote(0, 0)
 	s.Compared()
-	s.state.Restore, s.state.Inherited, s.state.WentBack = 0, inherited, false
+	s.state.Restore, s.state.Inherited, s.state.WentBack, s.state.Loss = 0, inherited, false, 0
 }
