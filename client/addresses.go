@@ -36,16 +36,20 @@ func (d *directory) recallAddresses(credentialPath string) {
 	defer file.Close()
 	var saved addressFile
 	if json.NewDecoder(io.LimitReader(file, maxAddresses)).Decode(&saved) == nil && saved.Credential == d.credentialName() {
-		d.follow(saved.Schedulers)
+		d.follow(saved.Schedulers, false)
 	}
 }
 
 // follow moves the schedulers that a directory has later addresses for, and reports whether there were any.
-func (d *directory) follow(listed []pki.Scheduler) (moved bool) {
+// One from a later restore may have earlier placements.
+func (d *directory) follow(listed []pki.Scheduler, restored bool) (moved bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for group, s := range d.schedulers() {
-		if group < len(listed) && s.isListedAs(listed[group]) && listed[group].Placement > s.at.Load().placement {
+		if group >= len(listed) || !s.isListedAs(listed[group]) {
+			continue
+		}
+		if known := s.at.Load().placement; listed[group].Placement > known || restored && listed[group].Placement < known {
 			s.moveTo(listed[group])
 			moved = true
 		}

@@ -47,8 +47,8 @@ func (d *directory) hearOfChange(ctx context.Context, from *scheduler, replica i
 	ctx, cancel := context.WithTimeout(ctx, revokedPatience)
 	defer cancel()
 	if listed, err := from.fetchDirectory(ctx, from.addresses()[replica]); err == nil {
-		d.adopt(listed)
-		if d.follow(listed.Schedulers) {
+		restored := listed.Restore > d.restore.Load()
+		if d.adopt(listed); d.follow(listed.Schedulers, restored) {
 			d.saveAddresses()
 		}
 	}

@@ -53,11 +53,15 @@ type scheduler struct {
 	probed atomic.Bool
 	// seeking is set while others are asked whether it has moved.
 	seeking atomic.Bool
+	// askingForChanges is set while it is called on behalf of a stream.
+	askingForChanges atomic.Bool
+	// first is its entry in the credential, or in the first directory that had it.
+	first pki.Scheduler
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
 	made := &scheduler{
-		name: s.Name, group: s.Group, since: s.Since, overSSH: s.OverSSH, directory: d,
+		name: s.Name, group: s.Group, since: s.Since, overSSH: s.OverSSH, directory: d, first: s,
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
 			TLSClientConfig:     config,

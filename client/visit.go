@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -65,14 +65,21 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest, brief 
 	if abroad {
 		first, meet = first-1, tether.Abroad
 	}
-	addresses := slices.Concat(s.addresses()[first:], s.addresses()[:first])
+	var met atomic.Bool
+	ways := tether.Replicas(s.addresses, first, func(address string) tether.Dialer {
+		if met.Load() {
+			s.askForChanges()
+		}
+		return tether.At(address, config, &wire.Passage{Token: response.Token, Abroad: abroad})
+	})
 	waiting, brief := ctx, brief && abroad
 	if brief {
 		var cancel context.CancelFunc
 		waiting, cancel = context.WithTimeout(ctx, firstCallAbroad)
 		defer cancel()
 	}
-	conn, err := meet(waiting, tether.Dialers(addresses, config, &wire.Passage{Token: response.Token, Abroad: abroad}))
+	conn, err := meet(waiting, ways)
+	met.Store(true)
 	if err != nil && brief && ctx.Err() == nil {
 		return c.meet(ctx, request, false)
 	} else if err != nil {

@@ -60,12 +60,27 @@ func (s *Site) followPlacements(r Roster) error {
 	return nil
 }
 
-// WithRoomToGrow returns the site as an agent takes it, which is not restarted when its cluster gains replicas.
-// That cluster has as many as it ever could, and those that it lacks are simply never reached.
-func (s *Site) WithRoomToGrow(group int) *Site {
-	roomy, cluster := *s, *s.Group(group)
-	cluster.Replicas = slices.Concat(cluster.Replicas, make([]Replica, core.MaxReplicas-len(cluster.Replicas)))
-	roomy.Clusters = slices.Clone(s.Clusters)
-	roomy.Clusters[group-1] = &cluster
+// WithRoomToGrow returns the site as a process takes it for talking to others, since it is not restarted when they gain replicas.
+// Each group has as many as it ever could, and those that it lacks are simply never reached. Only a replica's own group is left as it is.
+func (s *Site) WithRoomToGrow(self core.Addr) *Site {
+	roomy := *s
+	roomy.asListed = s
+	grown := func(group int) []Replica {
+		listed := s.Replicas(group)
+		if group == self.Group && self.Agent == 0 {
+			return listed
+		}
+		return slices.Concat(listed, make([]Replica, core.MaxReplicas-len(listed)))
+	}
+	roomy.Parent, roomy.Clusters = grown(core.ParentGroup), slices.Clone(s.Clusters)
+	for i, listed := range s.Clusters {
+		if self.Group == core.ParentGroup || self.Group == listed.Group {
+			cluster := *listed
+			cluster.Replicas, roomy.Clusters[i] = grown(listed.Group), &cluster
+		}
+	}
 	return &roomy
 }
+
+// ListedReplicas counts those of a group that are in the site file.
+func (s *Site) ListedReplicas(group int) int { return len(cmp.Or(s.asListed, s).Replicas(group)) }

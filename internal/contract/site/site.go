@@ -31,6 +31,8 @@ type Site struct {
 	// a real Slurm has the same ids. Turn it on only where no user or node can reach one. See journal/ids-apart-from-slurm.md.
 	ShortIDs bool
 
+	// asListed is the site to which WithRoomToGrow has added, or nil.
+	asListed *Site
 	// placements come from the roster.
 	placements []Placement
 	accounts   map[string]*Account

@@ -13,6 +13,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
 )
 
 // Protocol is the ALPN name under which either end calls a board.
@@ -37,14 +39,29 @@ var ErrNoAnswer = errors.New("there was no answer")
 // A Dialer calls one replica's board, and gives it the token.
 type Dialer func(context.Context) (net.Conn, error)
 
-// Dialers returns one for each address, which says hello and nothing more.
-func Dialers(addresses []string, config *tls.Config, hello proto.Message) (all []Dialer) {
-	for _, address := range addresses {
-		all = append(all, Saying(hello, func(ctx context.Context) (net.Conn, error) {
-			return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
-		}))
+// errNoReplica is the failure of a dialer for which its group has no replica at present.
+var errNoReplica = errors.New("there is no such replica")
+
+// Replicas returns a dialer for each replica that a group could ever have, beginning with the one that is so many after its first.
+// Each looks its address up whenever it is called, so a tether follows a group that gains or moves replicas.
+func Replicas(addresses func() []string, first int, at func(address string) Dialer) (all []Dialer) {
+	for i := range core.MaxReplicas {
+		all = append(all, func(ctx context.Context) (net.Conn, error) {
+			if now := addresses(); i < len(now) {
+				return at(now[(first+i)%len(now)])(ctx)
+			}
+			return nil, errNoReplica
+		})
 	}
 	return all
+}
+
+// At returns the dialer of one address, which says hello and nothing more.
+func At(address string, config *tls.Config, hello proto.Message) Dialer {
+	return Saying(hello, func(ctx context.Context) (net.Conn, error) {
+		// The replica may have moved from a machine that no longer answers.
+		return (&tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: FirstPatience}}).DialContext(ctx, "tcp", address)
+	})
 }
 
 // Saying adds a hello to a dialer.
@@ -98,13 +115,15 @@ func within(patience time.Duration, meet meeting) meeting {
 func inTurn(replicas []Dialer, each time.Duration) meeting {
 	next := 0
 	return func(ctx context.Context) net.Conn {
-		for since := time.Now(); ctx.Err() == nil; time.Sleep(min(max(pause, time.Since(since)/100), time.Second)) {
+		for since := time.Now(); ctx.Err() == nil; {
 			brief, cancel := context.WithTimeout(ctx, each)
-			wire := call(brief, replicas[next%len(replicas)])
+			wire, err := call(brief, replicas[next%len(replicas)])
 			cancel()
-			next++
-			if wire != nil {
+			if next++; err == nil {
 				return wire
+			}
+			if !errors.Is(err, errNoReplica) {
+				time.Sleep(min(max(pause, time.Since(since)/100), time.Second))
 			}
 		}
 		return nil
@@ -130,7 +149,7 @@ func atAll(replicas []Dialer) meeting {
 
 func waitAt(ctx context.Context, dial Dialer, met chan<- net.Conn) {
 	for rest := pause; ctx.Err() == nil; rest = min(2*rest, turn/2) {
-		if wire := call(ctx, dial); wire != nil {
+		if wire, err := call(ctx, dial); err == nil {
 			select {
 			case met <- wire:
 			case <-ctx.Done():
@@ -142,18 +161,18 @@ func waitAt(ctx context.Context, dial Dialer, met chan<- net.Conn) {
 	}
 }
 
-// call returns a connection once the board has said that the other end is there, or nil.
-func call(ctx context.Context, dial Dialer) net.Conn {
+// call returns a connection once the board has said that the other end is there.
+func call(ctx context.Context, dial Dialer) (net.Conn, error) {
 	wire, err := dial(ctx)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { wire.Close() })
 	if _, err := io.ReadFull(wire, make([]byte, 1)); !keep() || err != nil {
 		wire.Close()
-		return nil
+		return nil, ErrNoAnswer
 	}
-	return wire
+	return wire, nil
 }
 
 // open returns after the first meeting. Ctx bounds only that.

@@ -66,16 +66,20 @@ func (c *Clock) concurring(now core.Time) []time.Duration {
 // mostGroups returns the votes of most groups, if they roughly agree. Each is that of most of its replicas.
 func (c *Clock) mostGroups(now core.Time, own time.Duration, voteOf func(*reading) time.Duration) []time.Duration {
 	var groups []time.Duration
-	for _, sources := range c.sources {
+	for group, sources := range c.sources {
 		var votes []time.Duration
+		size := c.Site.ListedReplicas(group)
 		for _, s := range sources {
+			if s.reading != nil {
+				size = max(size, s.addr.Replica)
+			}
 			if r := s.fresh(now); s.addr == c.Addr && c.vouched != doubtful {
 				votes = append(votes, own)
 			} else if r != nil && r.stamp.Warrant != doubtful {
 				votes = append(votes, voteOf(r))
 			}
 		}
-		if most := largest(votes, roughly); 2*len(most) > len(sources) {
+		if most := largest(votes, roughly); 2*len(most) > size {
 			groups = append(groups, median(most))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -166,13 +165,14 @@ func (d *daemon) boards(passage *wire.Passage) []tether.Dialer {
 
 // waysTo begins with any replica, so that they share the load.
 func (d *daemon) waysTo(group int, passage *wire.Passage) []tether.Dialer {
-	addresses := d.network.Addresses(group)
-	first := rand.IntN(len(addresses))
-	return waysAt(slices.Concat(addresses[first:], addresses[:first]), d.credential, group, passage)
+	addresses := func() []string { return d.network.Addresses(group) }
+	return tether.Replicas(addresses, rand.IntN(len(addresses())), func(address string) tether.Dialer {
+		return wayAt(address, d.credential, group, passage)
+	})
 }
 
-func waysAt(addresses []string, credential *pki.Credential, group int, passage *wire.Passage) []tether.Dialer {
+func wayAt(address string, credential *pki.Credential, group int, passage *wire.Passage) tether.Dialer {
 	config := credential.ClientTLS(group)
 	config.NextProtos = []string{tether.Protocol}
-	return tether.Dialers(addresses, config, passage)
+	return tether.At(address, config, passage)
 }

@@ -129,7 +129,7 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 func (d *daemon) passOn(word *wire.PilotCall, life *life, conn *tls.Conn, calls *bufio.Reader) (passed bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), pilotTimeout)
 	defer cancel()
-	addresses, known, leader := d.credential.Schedulers[d.Addr.Group].Addresses, make(chan int, 1), 0
+	addresses, known, leader := d.network.Addresses(d.Addr.Group), make(chan int, 1), 0
 	life.post(func() { known <- life.replica.Leader() })
 	select {
 	case leader = <-known:
@@ -140,7 +140,7 @@ func (d *daemon) passOn(word *wire.PilotCall, life *life, conn *tls.Conn, calls 
 		return false
 	}
 	word.PassOn = false
-	onward, err := tether.Dialers(addresses, config, word)[leader-1](ctx)
+	onward, err := tether.At(addresses[leader-1], config, word)(ctx)
 	if err != nil {
 		return true
 	}

@@ -66,6 +66,8 @@ type daemon struct {
 	hooks      *hooks
 	monitor    *monitor // nil on an agent
 	board      tether.Board
+	// roomy is the site as the process takes it for talking to others.
+	roomy *site.Site
 	// slurm and machine are nil unless this is a replica of a bridge.
 	slurm   *slurmcli.Client
 	machine bridge.Machine
@@ -154,8 +156,8 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if d.Addr.Agent != 0 {
-		d.Site = d.Site.WithRoomToGrow(d.Addr.Group)
+	if d.roomy = d.Site.WithRoomToGrow(d.Addr); d.Addr.Agent != 0 {
+		d.Site = d.roomy
 	}
 	d.inbox = newInbox(d.batchSize())
 	if d.Hooks != nil {
@@ -166,7 +168,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 	}
 	network := transport.Config{
-		Site: d.Site, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
+		Site: d.roomy, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
 	}
 	if d.Addr.Agent != 0 && !d.guest {
 		network.KeptAddresses, network.KeepAddresses = d.keptAddresses(ctx)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -41,9 +40,9 @@ func (d *daemon) publishRoute(addresses []string) ([]string, error) {
 }
 
 // boards looks everything up at each call, since a later agent may have another credential, or other replicas.
-func (r route) boards(passage *wire.Passage) (ways []tether.Dialer) {
-	for i := range r.Addresses {
-		ways = append(ways, func(ctx context.Context) (net.Conn, error) {
+func (r route) boards(passage *wire.Passage) []tether.Dialer {
+	return tether.Replicas(r.addresses, 0, func(address string) tether.Dialer {
+		return func(ctx context.Context) (net.Conn, error) {
 			credential, err := pki.Load(r.Home.Credential())
 			if err == nil {
 				err = r.Home.ReadRevoked(r.Folder, credential.Revoked)
@@ -51,23 +50,19 @@ func (r route) boards(passage *wire.Passage) (ways []tether.Dialer) {
 			if err != nil {
 				return nil, err
 			}
-			return waysAt([]string{r.address(i)}, credential, r.Group, passage)[0](ctx)
-		})
-	}
-	return ways
+			return wayAt(address, credential, r.Group, passage)(ctx)
+		}
+	})
 }
 
-// address returns the one that now stands for the route's i-th. If their number has changed, that is any.
-func (r route) address(i int) string {
+// addresses returns the latest that an agent has published.
+func (r route) addresses() []string {
 	var latest route
 	text, _ := os.ReadFile(filepath.Join(string(r.Home), routeFile)) // A full disk may have none.
-	switch {
-	case json.Unmarshal(text, &latest) != nil || len(latest.Addresses) == 0:
-		return r.Addresses[i]
-	case len(latest.Addresses) != len(r.Addresses):
-		i = rand.IntN(len(latest.Addresses))
+	if json.Unmarshal(text, &latest) != nil || len(latest.Addresses) == 0 {
+		return r.Addresses
 	}
-	return latest.Addresses[i]
+	return latest.Addresses
 }
 
 // RunPorter is the whole of a porter's process. It ends early if its agent's folder is removed.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,9 +19,9 @@ func TestAPorterCallsTheReplicasOfTheLatestAgent(t *testing.T) {
 		return r
 	}
 	porter := start("a", "b", "c")
-	for want, addresses := range map[string][]string{"f": {"d", "e", "f"}, "g": {"g"}} {
-		if start(addresses...); porter.address(2) != want {
-			t.Errorf("after a move to %v, it calls %s", addresses, porter.address(2))
+	for _, addresses := range [][]string{{"d", "e", "f"}, {"g"}, {"g", "h", "i", "j", "k"}} {
+		if start(addresses...); !slices.Equal(porter.addresses(), addresses) {
+			t.Errorf("after a move to %v, it calls %v", addresses, porter.addresses())
 		}
 	}
 }

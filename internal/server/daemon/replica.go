@@ -105,7 +105,7 @@ func (d *daemon) newServer(api http.Handler) *http.Server {
 func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk bool) (bool, error) {
 	w := d.newWorld()
 	r, err := replica.Open(replica.Config{
-		Site: d.Site, Addr: d.Addr, World: w, Authority: d.credential.Revoked.Fingerprint(), FS: vfs.Default, Dir: d.home.Data(),
+		Site: d.roomy, Addr: d.Addr, World: w, Authority: d.credential.Revoked.Fingerprint(), FS: vfs.Default, Dir: d.home.Data(),
 		NewScheduler: d.newScheduler, Log: d.log, TrustDisk: trustDisk, Vouchers: w,
 		Least: d.Folder.LeastDescent(d.Site, d.credential), Counter: folder.Counter(d.Site, d.Addr.Group),
 	})

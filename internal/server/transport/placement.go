@@ -104,7 +104,7 @@ func (t *Transport) keepAnnouncing(l *link) {
 		l.mu.Lock()
 		connected := l.conn != nil
 		l.mu.Unlock()
-		if !connected {
+		if !connected && l.peer.Replica <= len(t.Addresses(l.peer.Group)) {
 			t.announce(l)
 		}
 	}
