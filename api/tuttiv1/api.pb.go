@@ -469,7 +469,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // By says what has a line of its own.
@@ -523,7 +523,7 @@ func (x UsageRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UsageRequest_By.Descriptor instead.
 func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Partner_State int32
@@ -576,7 +576,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -2300,7 +2300,7 @@ type Staging struct {
 	Bytes int64   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Done  int64   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	Rate  float64 `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Trouble says why some results are not home.
+	// Trouble says why some results are not home. It names files only in the answer to Get, for the owner and admins.
 	Trouble       string `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2631,7 +2631,11 @@ type Job struct {
 	AskedLimit float64 `protobuf:"fixed64,81,opt,name=asked_limit,json=askedLimit,proto3" json:"asked_limit,omitempty"`
 	// LastRuns says, for each piece of a job that has been requeued, where the last earlier attempt
 	// that opened files wrote them. Only the owner and admins see them.
-	LastRuns      []*PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
+	LastRuns []*PieceRun `protobuf:"bytes,8800,rep,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
+	// Ran has an entry for each piece of a finished job that stages files. Jobs of formats 1 to 8 lack it.
+	Ran []*Ran `protobuf:"bytes,5800,rep,name=ran,proto3" json:"ran,omitempty"`
+	// Detail is only in saved rows. It says why a copy failed, and may name files. Get puts it in the reason, for the owner and admins.
+	Detail        string `protobuf:"bytes,5801,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2743,6 +2747,75 @@ func (x *Job) GetLastRuns() []*PieceRun {
 	return nil
 }
 
+func (x *Job) GetRan() []*Ran {
+	if x != nil {
+		return x.Ran
+	}
+	return nil
+}
+
+func (x *Job) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+// Ran says where a piece's script last ran, and so where its results are.
+type Ran struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Alternatives has that of every piece in that attempt. It is empty if the script never ran.
+	Alternatives []int32 `protobuf:"varint,1,rep,packed,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// Cancelled says that the piece was then cancelled by itself.
+	Cancelled     bool `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ran) Reset() {
+	*x = Ran{}
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ran) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ran) ProtoMessage() {}
+
+func (x *Ran) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ran.ProtoReflect.Descriptor instead.
+func (*Ran) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Ran) GetAlternatives() []int32 {
+	if x != nil {
+		return x.Alternatives
+	}
+	return nil
+}
+
+func (x *Ran) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
 // PieceRun is one piece's part in the current attempt.
 type PieceRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2787,7 +2860,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2872,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2885,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -2953,7 +3026,7 @@ type FileIdentity struct {
 
 func (x *FileIdentity) Reset() {
 	*x = FileIdentity{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3038,7 @@ func (x *FileIdentity) String() string {
 func (*FileIdentity) ProtoMessage() {}
 
 func (x *FileIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3051,7 @@ func (x *FileIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIdentity.ProtoReflect.Descriptor instead.
 func (*FileIdentity) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FileIdentity) GetInode() uint64 {
@@ -3000,6 +3073,8 @@ type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    float64                `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
 	Text  string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// Detail is only in saved rows, and may name files. Get puts it in the text, for the owner and admins.
+	Detail string `protobuf:"bytes,5800,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Start is the promised time, if the event is a promise or a move.
 	Start float64 `protobuf:"fixed64,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Ended is when the attempt stopped, if the event is a requeue and that is known. An outage may lie between.
@@ -3020,7 +3095,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3107,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3120,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetAt() float64 {
@@ -3058,6 +3133,13 @@ func (x *Event) GetAt() float64 {
 func (x *Event) GetText() string {
 	if x != nil {
 		return x.Text
+	}
+	return ""
+}
+
+func (x *Event) GetDetail() string {
+	if x != nil {
+		return x.Detail
 	}
 	return ""
 }
@@ -3139,7 +3221,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3233,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3246,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -3215,7 +3297,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3309,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3322,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -3275,7 +3357,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3369,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3382,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -3326,7 +3408,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3420,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3433,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -3368,14 +3450,16 @@ type StageHome struct {
 	Umask *uint32 `protobuf:"varint,1,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
 	Gid   *uint32 `protobuf:"varint,2,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	// Cluster is the one whose machines read and write that folder. The scheduler sets it, whatever was sent.
-	Cluster       string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// InputsOnly says that no script has a stage_out. The scheduler sets this too.
+	InputsOnly    bool `protobuf:"varint,4,opt,name=inputs_only,json=inputsOnly,proto3" json:"inputs_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageHome) Reset() {
 	*x = StageHome{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3471,7 @@ func (x *StageHome) String() string {
 func (*StageHome) ProtoMessage() {}
 
 func (x *StageHome) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3484,7 @@ func (x *StageHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageHome.ProtoReflect.Descriptor instead.
 func (*StageHome) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageHome) GetUmask() uint32 {
@@ -3424,6 +3508,13 @@ func (x *StageHome) GetCluster() string {
 	return ""
 }
 
+func (x *StageHome) GetInputsOnly() bool {
+	if x != nil {
+		return x.InputsOnly
+	}
+	return false
+}
+
 type RouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -3437,7 +3528,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3540,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3553,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteRequest) GetSpec() *JobSpec {
@@ -3507,7 +3598,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3610,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3623,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteResponse) GetScheduler() int32 {
@@ -3588,7 +3679,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3691,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3704,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetryRequest) GetId() uint64 {
@@ -3639,7 +3730,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3742,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3755,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetryResponse) GetJob() *Summary {
@@ -3683,7 +3774,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3786,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3799,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -3736,7 +3827,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3839,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3852,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -3817,7 +3908,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3920,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3933,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -3868,7 +3959,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3971,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3984,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -3926,7 +4017,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4029,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4042,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -4014,7 +4105,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4117,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4130,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -4068,7 +4159,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4171,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4184,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -4114,7 +4205,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4217,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4230,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -4182,7 +4273,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4285,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4298,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Details) GetId() uint64 {
@@ -4311,7 +4402,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4414,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4427,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Paths) GetDir() string {
@@ -4396,7 +4487,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4499,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4512,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -4454,7 +4545,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4557,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4570,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -4530,7 +4621,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4633,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4646,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -4674,7 +4765,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4777,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4790,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -4745,7 +4836,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4848,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4861,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -4882,7 +4973,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4985,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4998,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -4940,7 +5031,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5043,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5056,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -5005,7 +5096,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5108,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5121,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -5064,7 +5155,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5167,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5180,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -5168,7 +5259,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5271,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5284,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -5232,7 +5323,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5335,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5348,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EventsRequest) GetAfter() string {
@@ -5296,7 +5387,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5308,7 +5399,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5412,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EventsResponse) GetEvents() []*JobEvent {
@@ -5378,7 +5469,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5481,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5494,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *JobEvent) GetNumber() uint64 {
@@ -5498,7 +5589,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5510,7 +5601,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5523,7 +5614,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Expired) GetId() uint64 {
@@ -5565,7 +5656,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5668,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5681,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageRequest) GetUser() string {
@@ -5645,7 +5736,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5748,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5761,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageResponse) GetLines() []*UsageLine {
@@ -5694,7 +5785,7 @@ type UsageLine struct {
 
 func (x *UsageLine) Reset() {
 	*x = UsageLine{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5706,7 +5797,7 @@ func (x *UsageLine) String() string {
 func (*UsageLine) ProtoMessage() {}
 
 func (x *UsageLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5719,7 +5810,7 @@ func (x *UsageLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
 func (*UsageLine) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UsageLine) GetCluster() string {
@@ -5765,7 +5856,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5777,7 +5868,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5790,7 +5881,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 type NodesResponse struct {
@@ -5818,7 +5909,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5830,7 +5921,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5843,7 +5934,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -5925,7 +6016,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5937,7 +6028,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5950,7 +6041,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -6036,7 +6127,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6139,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6152,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -6114,7 +6205,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6126,7 +6217,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6139,7 +6230,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -6158,7 +6249,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6170,7 +6261,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6183,7 +6274,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Window) GetName() string {
@@ -6234,7 +6325,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6246,7 +6337,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6259,7 +6350,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -6293,7 +6384,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6396,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6409,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -6354,7 +6445,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6457,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6470,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Reservation) GetName() string {
@@ -6475,7 +6566,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6487,7 +6578,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6500,7 +6591,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReserveRequest) GetChange() isReserveRequest_Change {
@@ -6563,7 +6654,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6575,7 +6666,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6588,7 +6679,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReserveResponse) GetReservations() []*Reservation {
@@ -6616,7 +6707,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6719,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6732,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -6735,7 +6826,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +6838,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +6851,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -6783,7 +6874,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6795,7 +6886,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6808,7 +6899,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -6848,7 +6939,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6860,7 +6951,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[71]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6873,7 +6964,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -6949,7 +7040,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6961,7 +7052,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6974,7 +7065,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -7041,7 +7132,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7053,7 +7144,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7157,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Partner) GetName() string {
@@ -7142,7 +7233,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7154,7 +7245,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[74]
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7167,7 +7258,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -7206,7 +7297,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7218,7 +7309,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7231,7 +7322,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -7351,7 +7442,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7363,7 +7454,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7376,7 +7467,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -7437,7 +7528,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7449,7 +7540,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7462,7 +7553,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -7481,7 +7572,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7493,7 +7584,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7506,7 +7597,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -7533,7 +7624,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7545,7 +7636,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[79]
+	mi := &file_tutti_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7558,7 +7649,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Standing) GetAccount() string {
@@ -7617,7 +7708,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7629,7 +7720,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[80]
+	mi := &file_tutti_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7642,7 +7733,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -7687,7 +7778,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7699,7 +7790,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[81]
+	mi := &file_tutti_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7712,7 +7803,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -7755,7 +7846,7 @@ type Script_File struct {
 
 func (x *Script_File) Reset() {
 	*x = Script_File{}
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7767,7 +7858,7 @@ func (x *Script_File) String() string {
 func (*Script_File) ProtoMessage() {}
 
 func (x *Script_File) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[82]
+	mi := &file_tutti_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7818,7 +7909,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7830,7 +7921,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[83]
+	mi := &file_tutti_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7843,7 +7934,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -7896,7 +7987,7 @@ type RouteRequest_Sender struct {
 
 func (x *RouteRequest_Sender) Reset() {
 	*x = RouteRequest_Sender{}
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7908,7 +7999,7 @@ func (x *RouteRequest_Sender) String() string {
 func (*RouteRequest_Sender) ProtoMessage() {}
 
 func (x *RouteRequest_Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[84]
+	mi := &file_tutti_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7921,7 +8012,7 @@ func (x *RouteRequest_Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest_Sender.ProtoReflect.Descriptor instead.
 func (*RouteRequest_Sender) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *RouteRequest_Sender) GetDir() string {
@@ -7965,7 +8056,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7977,7 +8068,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[85]
+	mi := &file_tutti_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7990,7 +8081,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -8032,7 +8123,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8044,7 +8135,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[87]
+	mi := &file_tutti_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8057,7 +8148,7 @@ func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
 func (*Reservation_Shift) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *Reservation_Shift) GetSlot() uint32 {
@@ -8086,7 +8177,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[88]
+	mi := &file_tutti_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8098,7 +8189,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[88]
+	mi := &file_tutti_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8111,7 +8202,7 @@ func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
 func (*Reservation_Slot) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65, 1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66, 1}
 }
 
 func (x *Reservation_Slot) GetBegin() float64 {
@@ -8148,7 +8239,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[89]
+	mi := &file_tutti_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8160,7 +8251,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[89]
+	mi := &file_tutti_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8173,7 +8264,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -8210,7 +8301,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[90]
+	mi := &file_tutti_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8222,7 +8313,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[90]
+	mi := &file_tutti_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8235,7 +8326,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{72, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -8477,7 +8568,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06latest\x18\x02 \x01(\x01R\x06latest\"C\n" +
 	"\bPieceUse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
-	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\x96\x03\n" +
+	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\xd1\x03\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -8490,7 +8581,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\x12\x1f\n" +
 	"\vasked_limit\x18Q \x01(\x01R\n" +
 	"askedLimit\x120\n" +
-	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\"\x95\x04\n" +
+	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12 \n" +
+	"\x03ran\x18\xa8- \x03(\v2\r.tutti.v1.RanR\x03ran\x12\x17\n" +
+	"\x06detail\x18\xa9- \x01(\tR\x06detail\"G\n" +
+	"\x03Ran\x12\"\n" +
+	"\falternatives\x18\x01 \x03(\x05R\falternatives\x12\x1c\n" +
+	"\tcancelled\x18\x02 \x01(\bR\tcancelled\"\x95\x04\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -8514,10 +8610,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\r_node_seconds\"8\n" +
 	"\fFileIdentity\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x03R\x04born\"\xee\x01\n" +
+	"\x04born\x18\x02 \x01(\x03R\x04born\"\x87\x02\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
+	"\x06detail\x18\xa8- \x01(\tR\x06detail\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x01R\x05start\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x14\n" +
 	"\x05where\x18\x05 \x01(\tR\x05where\x12\x14\n" +
@@ -8546,11 +8643,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
 	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\x12+\n" +
-	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"i\n" +
+	"\aexpired\x18\x05 \x01(\v2\x11.tutti.v1.ExpiredR\aexpired\"\x8a\x01\n" +
 	"\tStageHome\x12\x19\n" +
 	"\x05umask\x18\x01 \x01(\rH\x00R\x05umask\x88\x01\x01\x12\x15\n" +
 	"\x03gid\x18\x02 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\tR\aclusterB\b\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1f\n" +
+	"\vinputs_only\x18\x04 \x01(\bR\n" +
+	"inputsOnlyB\b\n" +
 	"\x06_umaskB\x06\n" +
 	"\x04_gid\"\xfb\x01\n" +
 	"\fRouteRequest\x12%\n" +
@@ -9023,7 +9122,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(ServiceExit)(0),                   // 0: tutti.v1.ServiceExit
 	(NodeLoss)(0),                      // 1: tutti.v1.NodeLoss
@@ -9052,85 +9151,86 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Forecast)(nil),                   // 24: tutti.v1.Forecast
 	(*PieceUse)(nil),                   // 25: tutti.v1.PieceUse
 	(*Job)(nil),                        // 26: tutti.v1.Job
-	(*PieceRun)(nil),                   // 27: tutti.v1.PieceRun
-	(*FileIdentity)(nil),               // 28: tutti.v1.FileIdentity
-	(*Event)(nil),                      // 29: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 30: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 31: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 32: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 33: tutti.v1.SubmitBatchResponse
-	(*StageHome)(nil),                  // 34: tutti.v1.StageHome
-	(*RouteRequest)(nil),               // 35: tutti.v1.RouteRequest
-	(*RouteResponse)(nil),              // 36: tutti.v1.RouteResponse
-	(*RetryRequest)(nil),               // 37: tutti.v1.RetryRequest
-	(*RetryResponse)(nil),              // 38: tutti.v1.RetryResponse
-	(*PlanRequest)(nil),                // 39: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 40: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 41: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 42: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 43: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 44: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 45: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 46: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 47: tutti.v1.Details
-	(*Paths)(nil),                      // 48: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 49: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 50: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 51: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 52: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 53: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 54: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 55: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 56: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 57: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 58: tutti.v1.HistoryResponse
-	(*EventsRequest)(nil),              // 59: tutti.v1.EventsRequest
-	(*EventsResponse)(nil),             // 60: tutti.v1.EventsResponse
-	(*JobEvent)(nil),                   // 61: tutti.v1.JobEvent
-	(*Expired)(nil),                    // 62: tutti.v1.Expired
-	(*UsageRequest)(nil),               // 63: tutti.v1.UsageRequest
-	(*UsageResponse)(nil),              // 64: tutti.v1.UsageResponse
-	(*UsageLine)(nil),                  // 65: tutti.v1.UsageLine
-	(*NodesRequest)(nil),               // 66: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 67: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 68: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 69: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 70: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 71: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 72: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 73: tutti.v1.MaintainResponse
-	(*Reservation)(nil),                // 74: tutti.v1.Reservation
-	(*ReserveRequest)(nil),             // 75: tutti.v1.ReserveRequest
-	(*ReserveResponse)(nil),            // 76: tutti.v1.ReserveResponse
-	(*PartnersRequest)(nil),            // 77: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 78: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 79: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 80: tutti.v1.Offer
-	(*Terms)(nil),                      // 81: tutti.v1.Terms
-	(*Partner)(nil),                    // 82: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 83: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 84: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 85: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 86: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 87: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 88: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 89: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 90: tutti.v1.VisitResponse
-	(*Script_File)(nil),                // 91: tutti.v1.Script.File
-	(*SubmitBatchResponse_Result)(nil), // 92: tutti.v1.SubmitBatchResponse.Result
-	(*RouteRequest_Sender)(nil),        // 93: tutti.v1.RouteRequest.Sender
-	(*ChangeResponse_Refusal)(nil),     // 94: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 95: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 96: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 97: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 98: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 99: tutti.v1.Terms.Cluster
+	(*Ran)(nil),                        // 27: tutti.v1.Ran
+	(*PieceRun)(nil),                   // 28: tutti.v1.PieceRun
+	(*FileIdentity)(nil),               // 29: tutti.v1.FileIdentity
+	(*Event)(nil),                      // 30: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 31: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 32: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 33: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 34: tutti.v1.SubmitBatchResponse
+	(*StageHome)(nil),                  // 35: tutti.v1.StageHome
+	(*RouteRequest)(nil),               // 36: tutti.v1.RouteRequest
+	(*RouteResponse)(nil),              // 37: tutti.v1.RouteResponse
+	(*RetryRequest)(nil),               // 38: tutti.v1.RetryRequest
+	(*RetryResponse)(nil),              // 39: tutti.v1.RetryResponse
+	(*PlanRequest)(nil),                // 40: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 41: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 42: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 43: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 44: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 45: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 46: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 47: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 48: tutti.v1.Details
+	(*Paths)(nil),                      // 49: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 50: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 51: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 52: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 53: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 54: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 55: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 56: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 57: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 58: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 59: tutti.v1.HistoryResponse
+	(*EventsRequest)(nil),              // 60: tutti.v1.EventsRequest
+	(*EventsResponse)(nil),             // 61: tutti.v1.EventsResponse
+	(*JobEvent)(nil),                   // 62: tutti.v1.JobEvent
+	(*Expired)(nil),                    // 63: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 64: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 65: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 66: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 67: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 68: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 69: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 70: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 71: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 72: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 73: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 74: tutti.v1.MaintainResponse
+	(*Reservation)(nil),                // 75: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 76: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 77: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 78: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 79: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 80: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 81: tutti.v1.Offer
+	(*Terms)(nil),                      // 82: tutti.v1.Terms
+	(*Partner)(nil),                    // 83: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 84: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 85: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 86: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 87: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 88: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 89: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 90: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 91: tutti.v1.VisitResponse
+	(*Script_File)(nil),                // 92: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 93: tutti.v1.SubmitBatchResponse.Result
+	(*RouteRequest_Sender)(nil),        // 94: tutti.v1.RouteRequest.Sender
+	(*ChangeResponse_Refusal)(nil),     // 95: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 96: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 97: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 98: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 99: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 100: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	14,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
 	11,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
 	12,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
-	34,  // 3: tutti.v1.JobSpec.stage_home:type_name -> tutti.v1.StageHome
+	35,  // 3: tutti.v1.JobSpec.stage_home:type_name -> tutti.v1.StageHome
 	4,   // 4: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
 	12,  // 5: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
 	15,  // 6: tutti.v1.Piece.script:type_name -> tutti.v1.Script
@@ -9139,7 +9239,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	1,   // 9: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	18,  // 10: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	17,  // 11: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	91,  // 12: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	92,  // 12: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
 	5,   // 13: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	16,  // 14: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	2,   // 15: tutti.v1.Summary.state:type_name -> tutti.v1.State
@@ -9153,129 +9253,130 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	21,  // 23: tutti.v1.Summary.staging:type_name -> tutti.v1.Staging
 	20,  // 24: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
 	9,   // 25: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	27,  // 26: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	29,  // 27: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	28,  // 26: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	30,  // 27: tutti.v1.Job.history:type_name -> tutti.v1.Event
 	14,  // 28: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	27,  // 29: tutti.v1.Job.last_runs:type_name -> tutti.v1.PieceRun
-	2,   // 30: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	28,  // 31: tutti.v1.PieceRun.files:type_name -> tutti.v1.FileIdentity
-	9,   // 32: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	20,  // 33: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	9,   // 34: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	92,  // 35: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	9,   // 36: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
-	93,  // 37: tutti.v1.RouteRequest.sender:type_name -> tutti.v1.RouteRequest.Sender
-	9,   // 38: tutti.v1.RouteResponse.spec:type_name -> tutti.v1.JobSpec
-	20,  // 39: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
-	9,   // 40: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	3,   // 41: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	24,  // 42: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	26,  // 43: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	20,  // 44: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	62,  // 45: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	47,  // 46: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	62,  // 47: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	14,  // 48: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	48,  // 49: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	11,  // 50: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	12,  // 51: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	12,  // 52: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
-	20,  // 53: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	2,   // 54: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13,  // 55: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	13,  // 56: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
-	20,  // 57: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	6,   // 58: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	20,  // 59: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	94,  // 60: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	16,  // 61: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	20,  // 62: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	20,  // 63: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	61,  // 64: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
-	2,   // 65: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	7,   // 66: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	65,  // 67: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	68,  // 68: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	71,  // 69: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	68,  // 70: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	95,  // 71: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	14,  // 72: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	71,  // 73: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	14,  // 74: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	96,  // 75: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	97,  // 76: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	74,  // 77: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	74,  // 78: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	79,  // 79: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	80,  // 80: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	82,  // 81: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	98,  // 82: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	99,  // 83: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	8,   // 84: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	79,  // 85: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	81,  // 86: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	80,  // 87: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	85,  // 88: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	14,  // 89: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	88,  // 90: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	20,  // 91: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	10,  // 92: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	62,  // 93: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
-	62,  // 94: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
-	14,  // 95: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	30,  // 96: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	32,  // 97: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	35,  // 98: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
-	37,  // 99: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
-	39,  // 100: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	41,  // 101: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	43,  // 102: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	45,  // 103: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	49,  // 104: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	83,  // 105: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	86,  // 106: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	51,  // 107: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	53,  // 108: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	55,  // 109: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	89,  // 110: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	57,  // 111: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	59,  // 112: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
-	59,  // 113: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
-	63,  // 114: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	66,  // 115: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	69,  // 116: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	72,  // 117: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	77,  // 118: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	75,  // 119: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	31,  // 120: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	33,  // 121: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	36,  // 122: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
-	38,  // 123: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
-	40,  // 124: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	42,  // 125: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	44,  // 126: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	46,  // 127: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	50,  // 128: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	84,  // 129: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	87,  // 130: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	52,  // 131: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	54,  // 132: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	56,  // 133: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	90,  // 134: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	58,  // 135: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	60,  // 136: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
-	60,  // 137: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
-	64,  // 138: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	67,  // 139: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	70,  // 140: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	73,  // 141: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	78,  // 142: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	76,  // 143: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	120, // [120:144] is the sub-list for method output_type
-	96,  // [96:120] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	28,  // 29: tutti.v1.Job.last_runs:type_name -> tutti.v1.PieceRun
+	27,  // 30: tutti.v1.Job.ran:type_name -> tutti.v1.Ran
+	2,   // 31: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	29,  // 32: tutti.v1.PieceRun.files:type_name -> tutti.v1.FileIdentity
+	9,   // 33: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	20,  // 34: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	9,   // 35: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	93,  // 36: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	9,   // 37: tutti.v1.RouteRequest.spec:type_name -> tutti.v1.JobSpec
+	94,  // 38: tutti.v1.RouteRequest.sender:type_name -> tutti.v1.RouteRequest.Sender
+	9,   // 39: tutti.v1.RouteResponse.spec:type_name -> tutti.v1.JobSpec
+	20,  // 40: tutti.v1.RetryResponse.job:type_name -> tutti.v1.Summary
+	9,   // 41: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	3,   // 42: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	24,  // 43: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	26,  // 44: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	20,  // 45: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	63,  // 46: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	48,  // 47: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	63,  // 48: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	14,  // 49: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	49,  // 50: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	11,  // 51: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	12,  // 52: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	12,  // 53: tutti.v1.Details.unmet:type_name -> tutti.v1.Dependency
+	20,  // 54: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	2,   // 55: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13,  // 56: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	13,  // 57: tutti.v1.UpdateRequest.propose:type_name -> tutti.v1.Dependencies
+	20,  // 58: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	6,   // 59: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	20,  // 60: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	95,  // 61: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	16,  // 62: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	20,  // 63: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	20,  // 64: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	62,  // 65: tutti.v1.EventsResponse.events:type_name -> tutti.v1.JobEvent
+	2,   // 66: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	7,   // 67: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	66,  // 68: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	69,  // 69: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	72,  // 70: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	69,  // 71: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	96,  // 72: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	14,  // 73: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	72,  // 74: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	14,  // 75: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	97,  // 76: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	98,  // 77: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	75,  // 78: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	75,  // 79: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	80,  // 80: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	81,  // 81: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	83,  // 82: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	99,  // 83: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	100, // 84: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	8,   // 85: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	80,  // 86: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	82,  // 87: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	81,  // 88: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	86,  // 89: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	14,  // 90: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	89,  // 91: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	20,  // 92: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	10,  // 93: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	63,  // 94: tutti.v1.SubmitBatchResponse.Result.expired:type_name -> tutti.v1.Expired
+	63,  // 95: tutti.v1.ChangeResponse.Refusal.expired:type_name -> tutti.v1.Expired
+	14,  // 96: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	31,  // 97: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	33,  // 98: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	36,  // 99: tutti.v1.Scheduler.Route:input_type -> tutti.v1.RouteRequest
+	38,  // 100: tutti.v1.Scheduler.Retry:input_type -> tutti.v1.RetryRequest
+	40,  // 101: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	42,  // 102: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	44,  // 103: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	46,  // 104: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	50,  // 105: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	84,  // 106: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	87,  // 107: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	52,  // 108: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	54,  // 109: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	56,  // 110: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	90,  // 111: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	58,  // 112: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	60,  // 113: tutti.v1.Scheduler.Events:input_type -> tutti.v1.EventsRequest
+	60,  // 114: tutti.v1.Scheduler.Follow:input_type -> tutti.v1.EventsRequest
+	64,  // 115: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	67,  // 116: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	70,  // 117: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	73,  // 118: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	78,  // 119: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	76,  // 120: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	32,  // 121: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	34,  // 122: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	37,  // 123: tutti.v1.Scheduler.Route:output_type -> tutti.v1.RouteResponse
+	39,  // 124: tutti.v1.Scheduler.Retry:output_type -> tutti.v1.RetryResponse
+	41,  // 125: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	43,  // 126: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	45,  // 127: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	47,  // 128: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	51,  // 129: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	85,  // 130: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	88,  // 131: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	53,  // 132: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	55,  // 133: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	57,  // 134: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	91,  // 135: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	59,  // 136: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	61,  // 137: tutti.v1.Scheduler.Events:output_type -> tutti.v1.EventsResponse
+	61,  // 138: tutti.v1.Scheduler.Follow:output_type -> tutti.v1.EventsResponse
+	65,  // 139: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	68,  // 140: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	71,  // 141: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	74,  // 142: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	79,  // 143: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	77,  // 144: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	121, // [121:145] is the sub-list for method output_type
+	97,  // [97:121] is the sub-list for method input_type
+	97,  // [97:97] is the sub-list for extension type_name
+	97,  // [97:97] is the sub-list for extension extendee
+	0,   // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -9285,30 +9386,30 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[66].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[67].OneofWrappers = []any{
 		(*ReserveRequest_Add)(nil),
 		(*ReserveRequest_Remove)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[68].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[69].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
 		(*PartnersRequest_Resume)(nil),
 	}
-	file_tutti_v1_api_proto_msgTypes[84].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[85].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   91,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

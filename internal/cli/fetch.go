@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 	"tutti/internal/text/units"
 )
@@ -51,7 +52,7 @@ func (v *userVerb) fetch(ctx context.Context, id uint64, bar *progressBar) (*tut
 	job, err := v.Peek(ctx, id)
 	if err != nil {
 		return nil, err
-	} else if job.Spec.GetStageDir() == "" && job.Summary.User == v.User() {
+	} else if job.Spec.GetStageDir() == "" && job.Summary.User == v.User() && !jobspec.IsLost(job.Summary) {
 		return nil, badInput(fmt.Errorf("job %d has no stage_out", id))
 	}
 	summary, err := v.Fetch(ctx, id)

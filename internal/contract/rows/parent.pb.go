@@ -415,7 +415,11 @@ type ParentProgress struct {
 	// Retries marks a booking that has had its start, and has lost that attempt.
 	Retries bool `protobuf:"varint,450,opt,name=retries,proto3" json:"retries,omitempty"`
 	// Parted has this attempt's pieces that had completed at a partner when the partnership ended.
-	Parted        []*wire.RunStatus `protobuf:"bytes,460,rep,name=parted,proto3" json:"parted,omitempty"`
+	Parted []*wire.RunStatus `protobuf:"bytes,460,rep,name=parted,proto3" json:"parted,omitempty"`
+	// Ran is as in the API, for its earlier attempts. It is unset if none ran, or if it is not known where they did.
+	Ran []*tuttiv1.Ran `protobuf:"bytes,5800,rep,name=ran,proto3" json:"ran,omitempty"`
+	// Unstaged has the groups of the clusters to which its inputs could not be copied. It does without them.
+	Unstaged      []int32 `protobuf:"varint,5801,rep,packed,name=unstaged,proto3" json:"unstaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +744,20 @@ func (x *ParentProgress) GetRetries() bool {
 func (x *ParentProgress) GetParted() []*wire.RunStatus {
 	if x != nil {
 		return x.Parted
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetRan() []*tuttiv1.Ran {
+	if x != nil {
+		return x.Ran
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetUnstaged() []int32 {
+	if x != nil {
+		return x.Unstaged
 	}
 	return nil
 }
@@ -1479,7 +1497,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xb5\r\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xf4\r\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x1b\n" +
@@ -1526,7 +1544,9 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x12\x19\n" +
 	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x12\x19\n" +
 	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x12.\n" +
-	"\x06parted\x18\xcc\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x06parted\x1ap\n" +
+	"\x06parted\x18\xcc\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x06parted\x12 \n" +
+	"\x03ran\x18\xa8- \x03(\v2\r.tutti.v1.RanR\x03ran\x12\x1b\n" +
+	"\bunstaged\x18\xa9- \x03(\x05R\bunstaged\x1ap\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12(\n" +
@@ -1640,8 +1660,9 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*tuttiv1.Piece)(nil),          // 21: tutti.v1.Piece
 	(*tuttiv1.ClusterUse)(nil),     // 22: tutti.v1.ClusterUse
 	(*wire.RunStatus)(nil),         // 23: tutti.wire.RunStatus
-	(*tuttiv1.Reservation)(nil),    // 24: tutti.v1.Reservation
-	(*wire.Payer)(nil),             // 25: tutti.wire.Payer
+	(*tuttiv1.Ran)(nil),            // 24: tutti.v1.Ran
+	(*tuttiv1.Reservation)(nil),    // 25: tutti.v1.Reservation
+	(*wire.Payer)(nil),             // 26: tutti.wire.Payer
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	2,  // 0: tutti.rows.ParentCounter.fences:type_name -> tutti.rows.ParentFence
@@ -1659,18 +1680,19 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	22, // 12: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
 	20, // 13: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
 	23, // 14: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
-	18, // 15: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	15, // 16: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	23, // 17: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	21, // 18: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	24, // 19: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	15, // 20: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	25, // 21: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 15: tutti.rows.ParentProgress.ran:type_name -> tutti.v1.Ran
+	18, // 16: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	15, // 17: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	23, // 18: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	21, // 19: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	25, // 20: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	15, // 21: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	26, // 22: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

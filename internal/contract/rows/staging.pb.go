@@ -33,7 +33,9 @@ type ParentResults struct {
 	State  tuttiv1.State `protobuf:"varint,3,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	Reason string        `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Restored ends the copy. It may have been made since the backup, and newer files have taken those names.
-	Restored      bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	// MayBeHome says that the run was before a restore. Its results may have come since the backup, and been removed where it ran.
+	MayBeHome     bool `protobuf:"varint,6,opt,name=may_be_home,json=mayBeHome,proto3" json:"may_be_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ParentResults) GetReason() string {
 func (x *ParentResults) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *ParentResults) GetMayBeHome() bool {
+	if x != nil {
+		return x.MayBeHome
 	}
 	return false
 }
@@ -214,13 +223,14 @@ var File_tutti_rows_staging_proto protoreflect.FileDescriptor
 const file_tutti_rows_staging_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/rows/staging.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x8c\x01\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xac\x01\n" +
 	"\rParentResults\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
-	"\brestored\x18\x05 \x01(\bR\brestored\"\x8d\x01\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\x12\x1e\n" +
+	"\vmay_be_home\x18\x06 \x01(\bR\tmayBeHome\"\x8d\x01\n" +
 	"\rStagedFolders\x12:\n" +
 	"\afolders\x18\x01 \x03(\v2 .tutti.rows.StagedFolders.FolderR\afolders\x1a@\n" +
 	"\x06Folder\x12\x10\n" +

@@ -1096,6 +1096,8 @@ type Part struct {
 	WasBooked bool `protobuf:"varint,451,opt,name=was_booked,json=wasBooked,proto3" json:"was_booked,omitempty"`
 	// AllPieces counts the workflow's, so that a restored parent can tell whether it has found them all.
 	AllPieces int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
+	// HasResults tells such a parent that the workflow has a stage_out, and so has not completed when its scripts have.
+	HasResults bool `protobuf:"varint,5800,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
 	// Deadline is the job's, for such a parent too.
 	Deadline int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Longest is the longest limit of any of the workflow's pieces. It is set with a deadline, or if it is over the part's.
@@ -1304,6 +1306,13 @@ func (x *Part) GetAllPieces() int32 {
 		return x.AllPieces
 	}
 	return 0
+}
+
+func (x *Part) GetHasResults() bool {
+	if x != nil {
+		return x.HasResults
+	}
+	return false
 }
 
 func (x *Part) GetDeadline() int64 {
@@ -5534,7 +5543,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xef\x06\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x91\a\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5562,7 +5571,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"was_booked\x18\xc3\x03 \x01(\bR\twasBooked\x12\x1e\n" +
 	"\n" +
-	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
+	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12 \n" +
+	"\vhas_results\x18\xa8- \x01(\bR\n" +
+	"hasResults\x12\x1b\n" +
 	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\x12\x19\n" +
 	"\alongest\x18\x98* \x01(\x03R\alongest\x12'\n" +
 	"\fstops_within\x18\xa3* \x01(\x03H\x00R\vstopsWithin\x88\x01\x01\x12\x13\n" +

@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit copy rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays allow_epilogs:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays fenced home:stays deadline:time longest:span stops_within:stays reservation:stays evicts
+		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays has_results:stays fenced home:stays deadline:time longest:span stops_within:stays reservation:stays evicts
 		name:stays gid:stays max_idle:stays`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
@@ -71,7 +71,7 @@ var fields = map[protoreflect.FullName]string{
 		whole_pieces:stays cut_from undelivered lasted:stays cpus:stays if_alive:stays changes idle:stays files:stays`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time waits_again waited_from:time waited_until:time`,
 	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,
-	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays portions:stays node_seconds:stays`,
+	"tutti.v1.Event":     `detail:stays at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays portions:stays node_seconds:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 
 	// What users ask for. A JobSpec is never sent.

@@ -26,7 +26,7 @@ func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
 func settingsDigest(spec *tuttiv1.JobSpec, account string) uint64 {
 	settings := proto.CloneOf(spec)
 	settings.Key, settings.Comment, settings.SubmittedBy, settings.Begin, settings.Account = "", "", "", 0, account
-	settings.StageHome = nil // The site may choose another for a later try.
+	settings.StageHome = nil                      // The site may choose another for a later try.
 	settings.Deadline = min(settings.Deadline, 1) // One such as "+2h" moves with the clock.
 	// What the sender has looked up may differ between tries.
 	settings.After = slices.DeleteFunc(settings.After, func(d *tuttiv1.Dependency) bool {

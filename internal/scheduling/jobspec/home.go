@@ -19,6 +19,11 @@ func StagesAny(spec *tuttiv1.JobSpec) bool {
 	return false
 }
 
+// HasResults reports whether a checked job may have a stage_out. It needs no scripts.
+func HasResults(spec *tuttiv1.JobSpec) bool {
+	return spec.GetStageDir() != "" && !spec.StageHome.GetInputsOnly()
+}
+
 // StagingHome returns the cluster that is taken to see folders of submission, unless a job shows that another does. It may be nil.
 func StagingHome(s *site.Site) (home *site.Cluster) {
 	for _, c := range s.Clusters {
@@ -36,11 +41,12 @@ func StagingHome(s *site.Site) (home *site.Cluster) {
 // HomeOf settles the end of a job's copies that has its folder of submission. That is on the cluster of the first option which works
 // there, or else on the site's usual one. The spec must have all its options, with their scripts.
 func HomeOf(s *site.Site, spec *tuttiv1.JobSpec) *tuttiv1.StageHome {
-	given, home := cmp.Or(spec.StageHome, &tuttiv1.StageHome{}), &tuttiv1.StageHome{Cluster: cmp.Or(StagingHome(s), s.Clusters[0]).Name}
+	given, home := cmp.Or(spec.StageHome, &tuttiv1.StageHome{}), &tuttiv1.StageHome{Cluster: cmp.Or(StagingHome(s), s.Clusters[0]).Name, InputsOnly: true}
 	for _, piece := range slices.Backward(spec.Pieces) {
 		for _, option := range slices.Backward(Options(piece)) {
 			if script := ScriptOf(piece, option); script != nil {
 				home.Umask, home.Gid = cmp.Or(script.Umask, home.Umask), cmp.Or(script.Gid, home.Gid)
+				home.InputsOnly = home.InputsOnly && len(script.StageOut) == 0
 				if c := s.Cluster(option.Cluster); script.Dir == spec.StageDir && c != nil && CanStage(c) == nil {
 					home.Cluster = c.Name
 				}

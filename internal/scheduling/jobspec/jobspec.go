@@ -111,7 +111,17 @@ func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
 
 // Conceal takes out of a job that is being described what only its owner and admins may see.
 func Conceal(job *tuttiv1.Job, user string, admin bool) {
-	if MaySee(job.Spec, user, admin) {
+	sees := MaySee(job.Spec, user, admin)
+	job.Detail, job.History = "", slices.Clone(job.History)
+	for i, event := range job.History {
+		if event.Detail != "" {
+			job.History[i] = &tuttiv1.Event{At: event.At, Text: event.Text}
+			if sees {
+				job.History[i].Text += ": " + event.Detail
+			}
+		}
+	}
+	if sees {
 		return
 	}
 	job.Spec, job.Runs, job.LastRuns = ShownTo(job.Spec, user, admin), slices.Clone(job.Runs), nil

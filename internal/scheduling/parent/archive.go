@@ -84,7 +84,7 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 		s.Uses[piece].NodeSeconds += used
 		s.Uses[piece].Ended = run.Ended
 	}
-	s.Reason += partialCharge(job)
+	s.Reason = toldReason(s) + partialCharge(job)
 	jobspec.ShowEarlierSizes(s, job.History)
 	return s
 }

@@ -78,7 +78,7 @@ func (r *runner) restart(w *workflow, why string) {
 		Job: w.id, Attempt: lobby.NextAttempt(w.row.Ticket, w.row.Attempt), FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
-		Reminded: w.row.Reminded,
+		Reminded: w.row.Reminded, Ran: w.earlierRan(), Unstaged: w.row.Unstaged,
 		LastRuns: jobspec.WithLastRuns(w.row.LastRuns, w.spec.Pieces, w.runs()...), LastExitCode: w.runs()[0].GetExitCode(),
 	}
 	r.noteLingering(w)
@@ -269,21 +269,22 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	if w.row.State == tuttiv1.State_STATE_RUNNING {
 		start = core.Time(w.row.ShownStart)
 	}
-	told := jobspec.Word(state)
-	if state == tuttiv1.State_STATE_CANCELLED && reason != "" {
-		told = reason
-	}
-	if reason = r.awaitResults(w, state, reason); !r.staging.results[w.id].withholds() {
-		r.note(w, 0, "%s", told)
-		r.publish(w, &tuttiv1.JobEvent{Event: jobspec.Word(state), ExitCode: exitCode, Reason: reason})
-	}
 	r.announce(w, state, start, reason)
 	job := w.job()
-	job.Ended, job.ExitCode = ended.Seconds(), exitCode
+	job.Ended, job.ExitCode, job.Ran, job.Detail = ended.Seconds(), exitCode, w.ranOf(), w.detail
 	r.chargeLastAttempt(w, job, until)
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.Recorded = r.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
+	if r.awaitResults(w, job); !r.staging.results[w.id].withholds() {
+		told := jobspec.Word(state)
+		if state == tuttiv1.State_STATE_CANCELLED && reason != "" {
+			told = reason
+		}
+		r.note(w, 0, "%s", told)
+		job.History = w.row.History
+		r.publishEnd(job, w.row.Ticket)
+	}
 	r.keep(job)
 	r.env.Delete(core.NumberKey(submissionTable, w.id))
 	r.env.Delete(core.NumberKey(progressTable, w.id))
@@ -318,6 +319,7 @@ func (r *runner) closeAttempt(l *link, report *wire.Report) {
 				// A hold that was never decided on may have been on another of the piece's clusters.
 				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name && !r.isBehindTheBackup(report.Job, job.Runs[run.Piece], run) {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
+					noteRan(job, run)
 				}
 			}
 			r.correct(job)

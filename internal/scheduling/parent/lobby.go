@@ -127,9 +127,7 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 // its holds is safe.
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.changing(id)
-	if len(ticket.GetAfter()) > 0 && !w.begun() && jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) == 0 {
-		ticket = p.awaitingInputs(w.asked, ticket) // The jobs that it waits for may change them.
-	}
+	ticket = p.withFreshInputs(w, ticket)
 	leaves := w.eligible() && !lobby.Open(ticket)
 	joins := !w.eligible() && lobby.Open(ticket)
 	w.row.Ticket = ticket
@@ -142,7 +140,7 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	if leaves {
 		p.agreeing.dropRound(w)
 		p.agreeing.dropFallback(w)
-		if w.decided() && len(ticket.After) > 0 {
+		if w.decided() && (len(ticket.After) > 0 || lobby.AwaitsOnlyInputs(ticket)) {
 			p.running.giveUp(w, "it was set to wait for other jobs")
 		} else if w.decided() {
 			p.running.giveUp(w, "it was held")

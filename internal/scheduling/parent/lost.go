@@ -47,9 +47,8 @@ func (p *Parent) archiveLost() {
 		}
 		if job := p.describeLost(id, last); job != nil {
 			p.lobby.History.Put(id, job)
-			for _, entry := range job.History {
-				p.lobby.Publish(id, job.Spec, nil, &tuttiv1.JobEvent{Event: entry.Text, Time: entry.At})
-			}
+			p.lobby.Publish(id, job.Spec, nil, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted, Time: job.Summary.Submitted})
+			p.publishEnd(job, nil)
 			p.awaitEpilogs(job)
 		}
 		delete(s.found, id)
@@ -112,11 +111,14 @@ func (p *Parent) describeLost(id uint64, found []*oldAttempt) *tuttiv1.Job {
 	job := &tuttiv1.Job{Spec: spec, Attempt: found[i].report.Attempt, Ended: now, Summary: jobspec.Summarize(id, spec, submitted)}
 	for piece, run := range runs {
 		job.Runs = append(job.Runs, jobspec.PieceRun(pieces[piece].Nodes, run))
-		job.Summary.Start = cmp.Or(job.Summary.Start, job.Runs[piece].Started)
+		job.Summary.Start, job.ExitCode = cmp.Or(job.Summary.Start, job.Runs[piece].Started), cmp.Or(job.ExitCode, run.GetExitCode())
 	}
 	state, why := tuttiv1.State_STATE_FAILED, ", and it was stopped: submit it again"
-	switch completed := func(run *wire.RunStatus) bool { return jobspec.CameToItsEnd(run) && jobspec.ExitedWithZero(run) }; {
-	case isWhole(found) && every(runs, completed) && !slices.ContainsFunc(runs, owesBytes):
+	completed := func(run *wire.RunStatus) bool { return jobspec.CameToItsEnd(run) && jobspec.ExitedWithZero(run) }
+	switch succeeded := isWhole(found) && every(runs, completed) && !slices.ContainsFunc(runs, owesBytes); {
+	case succeeded && part.HasResults:
+		why = ", and its run had succeeded, but its results may still be in the folders in which it ran"
+	case succeeded:
 		state, why = tuttiv1.State_STATE_COMPLETED, ""
 	case slices.ContainsFunc(runs, jobspec.ExitedWithZero):
 		why = ", and a piece had exited with 0: it may have completed"

@@ -57,10 +57,18 @@ func (w *workflow) recallAllParted() {
 	}
 }
 
-// partedLink returns one of w's links whose parting has yet to deal with it, or nil.
+// barredFrom says why a workflow must do without a cluster, or returns "".
+func (w *workflow) barredFrom(l *link) string {
+	if l.parting.reason == "" && w.lacksInputs(l) {
+		return notStagedOn(l)
+	}
+	return l.parting.reason
+}
+
+// partedLink returns one of w's links that it is barred from and has yet to do without, or nil.
 func (w *workflow) partedLink() *link {
 	for _, pt := range w.ways() {
-		if pt.link.parting.reason != "" && (!pt.forgone || !w.begun() && slices.Contains(w.parts, pt)) {
+		if w.barredFrom(pt.link) != "" && (!pt.forgone || !w.begun() && slices.Contains(w.parts, pt)) {
 			return pt.link
 		}
 	}

@@ -116,6 +116,12 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 		}
 		return p.lobby.Get(call, id)
 	}
+	if job.Detail != "" && jobspec.MaySee(job.Spec, call.User, call.Admin) {
+		job = p.stored(id)
+		reveal(job)
+		job.Summary = finalSummary(job)
+		p.showResults(job)
+	}
 	job.Spec = p.lobby.WithScripts(p.lobby.Scripts.FillChosen(id, job.Spec), job.Summary.ArrayId)
 	if job.Asked != nil && jobspec.MaySee(job.Spec, call.User, call.Admin) {
 		job.Asked = p.lobby.Scripts.Fill(cmp.Or(job.Summary.ArrayId, id), &tuttiv1.JobSpec{Pieces: job.Asked}).Pieces

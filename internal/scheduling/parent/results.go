@@ -2,10 +2,9 @@ package parent
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,6 +14,8 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/stowage"
+	"tutti/internal/scheduling/transfers"
 	"tutti/internal/text/units"
 )
 
@@ -23,15 +24,26 @@ import (
 // It enters the history and the bills only with that verdict.
 const resultsTable = 'f'
 
-// notHome begins the part of a reason that says where results have stayed.
-const notHome = "its results are not all home: "
-
 type results struct {
 	row *rows.ParentResults
 	// copies is nil until it has begun, and summary until it is needed. The summary is the archive's, with their progress.
 	copies  copies
 	summary *tuttiv1.Summary
 	begin   timers.Timer
+	// cutShort has that of each copy's result.
+	cutShort []bool
+}
+
+// excuse says why a workflow may end as its run did though one copy has not found all that was named, or returns "".
+func (res *results) excuse(i int) string {
+	switch t := res.copies[i]; {
+	case !t.Report.GetMissing() || !res.withholds():
+	case res.cutShort[i]:
+		return "its cancelled piece on " + t.Far.Cluster + " had not made all its results"
+	case res.row.MayBeHome:
+		return "some results are no longer on " + t.Far.Cluster + ", and may have come home before the restore"
+	}
+	return ""
 }
 
 // withholds reports whether the workflow's end has yet to be told. res may be nil.
@@ -73,28 +85,15 @@ func (p *Parent) startStaging() {
 	}
 }
 
-// mayHaveResults reports whether a workflow that is about to finish has run, and has a stage_out.
-func (r *runner) mayHaveResults(w *workflow) bool {
-	if w.asked.StageDir == "" || !r.mayHaveRun(w) && jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) == 0 {
-		return false
-	}
-	return r.resultsOfJob(w.job()) != nil
-}
-
-// awaitResults withholds the end of a workflow that is about to be archived, or says where its results stay. It returns the reason to give.
-func (r *runner) awaitResults(w *workflow, state tuttiv1.State, reason string) string {
-	switch {
-	case !r.mayHaveResults(w):
-	case state == tuttiv1.State_STATE_CANCELLED:
-		return withTrouble(w.id, reason, "a cancel does not wait for them")
+// awaitResults withholds the end of a workflow that is about to be archived, or says that its results stay.
+func (r *runner) awaitResults(w *workflow, job *tuttiv1.Job) {
+	switch all, err := r.resultsOfJob(job); {
+	case all == nil && err == nil:
+	case job.Summary.State == tuttiv1.State_STATE_CANCELLED:
+		job.Summary.Staging = &tuttiv1.Staging{Results: true, Trouble: "a cancel does not wait for them"}
 	default:
-		r.addResults(&rows.ParentResults{Job: w.id, State: state, Reason: reason})
+		r.addResults(&rows.ParentResults{Job: w.id, State: job.Summary.State, Reason: job.Summary.Reason, MayBeHome: w.row.Ticket.GetRestored() != 0})
 	}
-	return reason
-}
-
-func withTrouble(id uint64, reason, trouble string) string {
-	return strings.TrimPrefix(fmt.Sprintf("%s; %s%s; `tutti fetch %d` tries again", reason, notHome, trouble, id), "; ")
 }
 
 func (r *runner) addResults(row *rows.ParentResults) {
@@ -110,24 +109,44 @@ func (r *runner) beginResultsSoon(res *results) {
 			r.settleResults(res, "the site was restored while they were being copied", tuttiv1.State_STATE_FAILED)
 			return
 		}
-		res.copies = r.resultsOfJob(r.stored(res.row.Job))
-		res.copies.begin(r.staging.queue, res.row.Id, func() { r.hearOfResults(res) })
+		all, err := r.resultsOfJob(r.stored(res.row.Job))
+		if err != nil {
+			r.settleResults(res, err.Error(), tuttiv1.State_STATE_FAILED)
+			return
+		}
+		for i, result := range all {
+			result.ID, result.Fetch = res.row.Id+uint64(i), !res.withholds()
+			res.copies, res.cutShort = append(res.copies, result.Transfer), append(res.cutShort, result.cutShort)
+		}
+		res.copies.begin(r.staging.queue, func() { r.hearOfResults(res) })
 		r.hearOfResults(res)
 	})
 }
 
-// resultsOfJob returns the transfers of the pieces that a job, which may be nil, last had.
-func (r *runner) resultsOfJob(job *tuttiv1.Job) (all copies) {
-	if job.GetSpec().GetStageDir() == "" {
-		return nil
+// A result is the transfer of one piece's stage_out. The piece was cut short if it was cancelled by itself.
+type result struct {
+	*transfers.Transfer
+	cutShort bool
+}
+
+// resultsOfJob returns those of the pieces that have run, of a job which may be nil.
+func (r *runner) resultsOfJob(job *tuttiv1.Job) (all []result, _ error) {
+	if !jobspec.HasResults(job.GetSpec()) || job.Ran != nil && !slices.ContainsFunc(job.Ran, hasRun) {
+		return nil, nil
 	}
-	spec := r.lobby.WithScripts(r.lobby.Scripts.FillChosen(job.Summary.Id, job.Spec), job.Summary.ArrayId)
-	for _, piece := range spec.Pieces {
-		if len(piece.Script.GetStageOut()) > 0 {
-			all = append(all, r.transferOf(spec, piece, piece.Script, true))
+	asked, pieces := r.lastRuns(job)
+	if stowage.Unreadable(asked) {
+		return nil, errors.New(unreadableScripts)
+	}
+	home := r.homeOf(asked)
+	for i, piece := range pieces {
+		if paths := piece.GetScript().GetStageOut(); len(paths) > 0 {
+			t := transferOf(asked.User, home, piece, piece.Script)
+			t.Results, t.Paths, t.Job, t.Array = true, jobspec.CleanPaths(paths), job.Summary.Id, job.Summary.ArrayId
+			all = append(all, result{t, job.Ran != nil && job.Ran[i].Cancelled})
 		}
 	}
-	return all
+	return all, nil
 }
 
 func (r *runner) hearOfResults(res *results) {
@@ -154,33 +173,36 @@ func (r *runner) settleResults(res *results, trouble string, otherwise tuttiv1.S
 	if job == nil { // It has expired.
 		return
 	}
-	s, note := job.Summary, func(text string) {
-		job.History = append(jobspec.Trim(job.History, 1, maxHistory-1), &tuttiv1.Event{At: r.env.Now().Seconds(), Text: text})
+	s, note := job.Summary, func(text, detail string) {
+		job.History = append(jobspec.Trim(job.History, 1, maxHistory-1), &tuttiv1.Event{At: r.env.Now().Seconds(), Text: text, Detail: cutShort(detail)})
 	}
+	forgetTrouble(job)
 	s.Staging = res.copies.sum()
 	s.Staging.Trouble = trouble
-	for _, t := range res.copies {
-		if why := t.Report.GetTrouble(); why != "" && s.Staging.Trouble == "" {
-			s.Staging.Trouble = "from " + t.Far.Cluster + ", " + cutShort(why)
+	whole := true
+	for i, t := range res.copies {
+		switch excuse := res.excuse(i); {
+		case t.Report.GetTrouble() == "":
+		case excuse != "":
+			whole, s.Reason = false, also(s.Reason, excuse)
+			note(excuse, t.Report.Trouble)
+		case s.Staging.Trouble == "":
+			s.Staging.Trouble, job.Detail = "the copy from "+t.Far.Cluster+" failed", cutShort(t.Report.Trouble)
 		}
-		if left := t.Report.GetLeftOut(); left != "" {
-			note("left out of its results from " + t.Far.Cluster + ": " + cutShort(left))
+		if t.Report.GetNote() != "" {
+			note("of its results from "+t.Far.Cluster, t.Report.Note)
 		}
 	}
-	s.Reason, _, _ = strings.Cut(s.Reason, notHome)
-	s.Reason = strings.TrimSuffix(s.Reason, "; ")
-	if s.Staging.Trouble == "" {
-		note("its results are home: " + units.FormatBytes(s.Staging.Bytes))
-	} else {
-		if s.State == tuttiv1.State_STATE_COMPLETED && res.withholds() {
-			s.State, s.Reason = otherwise, "its run succeeded"
-		}
-		s.Reason = withTrouble(id, s.Reason, s.Staging.Trouble)
+	switch {
+	case s.Staging.Trouble == "" && whole:
+		note("its results are home: "+units.FormatBytes(s.Staging.Bytes), "")
+	case s.Staging.Trouble != "" && s.State == tuttiv1.State_STATE_COMPLETED && res.withholds():
+		s.State, s.Reason = otherwise, "its run succeeded"
 	}
 	if res.withholds() {
 		s.Recorded = r.env.Now().Seconds()
-		note(jobspec.Word(s.State))
-		r.publishEnd(job)
+		note(jobspec.Word(s.State), "")
+		r.publishEnd(job, r.dying[id].GetTicket())
 	}
 	r.keep(job)
 	if d := r.dying[id]; d != nil && res.withholds() {
@@ -251,21 +273,20 @@ func (p *Parent) fetch(call *core.Call, id uint64) error {
 	case err != nil:
 		return err
 	case p.staging.results[id] != nil:
-	case p.running.resultsOfJob(job) == nil:
+	case jobspec.IsLost(job.Summary):
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d lost its scripts in a restore: any results are still in the folders in which it ran", id)
+	case !jobspec.HasResults(job.Spec):
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has no stage_out", id)
 	case !jobspec.Finished(job.Summary.State):
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has not finished, and its results will come by themselves when it does", id)
 	case len(p.running.dying[id].GetGroups()) > 0:
 		return connect.Errorf(connect.CodeUnavailable, "job %d may still be stopping, and writing its results", id)
 	default:
+		if all, err := p.running.resultsOfJob(job); all == nil && err == nil {
+			return connect.Errorf(connect.CodeFailedPrecondition, "job %d has no results, since no script with a stage_out has run", id)
+		}
 		p.running.addResults(&rows.ParentResults{Job: id})
 	}
 	p.env.Reply(call, &tuttiv1.UpdateResponse{Job: p.summaryOf(id)}, nil)
 	return nil
-}
-
-// publishEnd tells of the last entry in the history of a workflow that is dying.
-func (r *runner) publishEnd(job *tuttiv1.Job) {
-	id, entry := job.Summary.Id, job.History[len(job.History)-1]
-	r.lobby.Publish(id, job.Spec, r.dying[id].GetTicket(), &tuttiv1.JobEvent{Event: entry.Text, Time: entry.At, ExitCode: job.ExitCode, Reason: job.Summary.Reason})
 }

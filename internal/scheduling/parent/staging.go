@@ -3,6 +3,7 @@ package parent
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/transfers"
+	"tutti/internal/text/term"
 )
 
 // staging has the workflows whose files are to be copied. Inputs keep a workflow's ticket closed, as a dependency
@@ -25,7 +27,7 @@ type staging struct {
 // copies are one workflow's transfers in one direction.
 type copies []*transfers.Transfer
 
-var errParted = errors.New("the partnership has ended")
+const unreadableScripts = "its saved scripts cannot be read"
 
 func (g *registry) sendCopy(cluster string, order *wire.CopyOrder) (sent bool, _ error) {
 	c := g.clusterNamed(cluster)
@@ -37,7 +39,7 @@ func (g *registry) sendCopy(cluster string, order *wire.CopyOrder) (sent bool, _
 	}
 	l := g.link(c.Group)
 	if l.parting.reason != "" && !order.Stop {
-		return false, errParted
+		return false, errors.New("the partnership has ended")
 	}
 	g.send(l, &wire.ToChild{Body: &wire.ToChild_Copy{Copy: order}})
 	return l.open, nil
@@ -53,26 +55,21 @@ func (g *registry) homeOf(asked *tuttiv1.JobSpec) transfers.End {
 	return transfers.End{Cluster: home.Cluster, Script: &tuttiv1.Script{Dir: asked.StageDir, Umask: home.Umask, Gid: home.Gid}}
 }
 
-// transferOf returns one for an option of a piece, with the script that it runs.
-func (g *registry) transferOf(spec *tuttiv1.JobSpec, option *tuttiv1.Piece, script *tuttiv1.Script, results bool) *transfers.Transfer {
-	home := g.homeOf(spec)
-	far := transfers.End{Cluster: option.Cluster, Script: &tuttiv1.Script{Dir: script.Dir, Umask: cmp.Or(script.Umask, home.Script.Umask), Gid: script.Gid, Guest: script.Guest}}
+// transferOf returns one for an option of a piece, with the script that it runs. It has no id or paths yet.
+func transferOf(user string, home transfers.End, option *tuttiv1.Piece, script *tuttiv1.Script) *transfers.Transfer {
+	far := &tuttiv1.Script{Dir: script.Dir, Umask: cmp.Or(script.Umask, home.Script.Umask), Gid: script.Gid, Guest: script.Guest}
 	if strings.Contains(script.Dir, "$") {
-		if far.Script.Env = script.Env; option.Script != script {
-			far.Script.Env = slices.Concat(script.Env, option.Script.GetEnv())
+		if far.Env = script.Env; option.Script != script {
+			far.Env = slices.Concat(script.Env, option.Script.GetEnv())
 		}
 	}
-	paths := script.StageIn
-	if results {
-		paths = script.StageOut
-	}
-	return &transfers.Transfer{User: spec.User, Results: results, Home: home, Far: far, Paths: jobspec.CleanPaths(paths)}
+	return &transfers.Transfer{User: user, Home: home, Far: transfers.End{Cluster: option.Cluster, Script: far}}
 }
 
 // begin adds the transfers to the queue.
-func (all copies) begin(queue *transfers.Queue, id uint64, changed func()) {
-	for i, t := range all {
-		t.ID, t.Changed = id+uint64(i), changed
+func (all copies) begin(queue *transfers.Queue, changed func()) {
+	for _, t := range all {
+		t.Changed = changed
 		queue.Add(t)
 	}
 }
@@ -121,3 +118,6 @@ func (all copies) sum() (sum *tuttiv1.Staging) {
 	}
 	return sum
 }
+
+// cutShort makes words that may be another site's fit to keep and show.
+func cutShort(text string) string { return term.Escape(fmt.Sprintf("%.*s", jobspec.MaxComment, text)) }

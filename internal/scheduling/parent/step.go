@@ -98,7 +98,7 @@ func (p *Parent) step(w *workflow) {
 	p.running.reviewEpilogs(w.id) // Before any new round.
 	w.recallAllParted()
 	for l := w.partedLink(); l != nil && p.live[w.id] == w; l = w.partedLink() {
-		if p.doWithout(w, l, l.parting.reason); p.live[w.id] != w {
+		if p.doWithout(w, l, w.barredFrom(l)); p.live[w.id] != w {
 			return
 		}
 	}

@@ -68,6 +68,9 @@ type workflow struct {
 	// hopedFor is the start that its parts' openings last gave for that.
 	hopedFor core.Time
 
+	// detail is that of its row in the archive. It is set just before it finishes.
+	detail string
+
 	tenancy tenancy
 	application
 
@@ -154,6 +157,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Slack:       int64(slack),
 				FixedStart:  spec.FixedStart,
 				NoRequeue:   spec.NoRequeue,
+				HasResults:  jobspec.HasResults(spec),
 				Order:       g.partners.OrderOf(id, spec, submitted),
 				Grace:       int64(jobspec.GraceOf(spec)),
 			}})

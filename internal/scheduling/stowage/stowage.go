@@ -146,6 +146,9 @@ func lost(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 	return spec
 }
 
+// Unreadable reports whether a spec that has been filled lacks its scripts.
+func Unreadable(spec *tuttiv1.JobSpec) bool { return spec.Pieces[0].Script.GetText() == lostText }
+
 // Fill returns a spec as it was submitted, with whole scripts in place of its stubs.
 func (s *Stowage) Fill(id uint64, spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 	whole, err := s.scripts(id, len(spec.Pieces))

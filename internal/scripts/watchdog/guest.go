@@ -39,11 +39,15 @@ func expand(text string, env []string) (_ string, whole bool) {
 	}), whole
 }
 
-// expandAll expands each entry's value in some variables, and in the entries before it.
-func expandAll(entries, env []string) (expanded []string) {
+// expandAll expands each entry's value in some variables, and in the entries before it. If only whole ones are wanted,
+// a value that rests on a variable which is not set comes out empty, and so counts as not set itself.
+func expandAll(entries, env []string, onlyWhole bool) (expanded []string) {
 	for _, entry := range entries {
 		name, value, _ := strings.Cut(entry, "=")
-		value, _ = expand(value, append(env[:len(env):len(env)], expanded...))
+		value, whole := expand(value, append(env[:len(env):len(env)], expanded...))
+		if onlyWhole && !whole {
+			value = ""
+		}
 		expanded = append(expanded, name+"="+value)
 	}
 	return expanded
@@ -64,8 +68,8 @@ func placeGuest(spec *rows.WatchdogSpec, owner *user.User, mayLogIn bool) error 
 	default:
 		launcher.enter("running its account's profile, for the variables in its folder's name")
 		env := append(jobenv.OfOwner(owner), guestsLogin(spec, owner)...)
-		if dir, whole = expand(task.Script.Dir, append(env, expandAll(task.Script.Env, env)...)); !whole {
-			return fmt.Errorf("%w: its name has a variable that is not set", errNoFolder)
+		if dir, whole = expand(task.Script.Dir, append(env, expandAll(task.Script.Env, env, true)...)); !whole {
+			return fmt.Errorf("%w: its name rests on a variable that is not set, as the job's id is not until the script begins", errNoFolder)
 		}
 	}
 	task.Script.Dir = jobenv.Within(owner.HomeDir, dir)
@@ -88,5 +92,5 @@ func overLogin(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
 	}
 	named := script.Env
 	script.Env = guestsLogin(spec, owner)
-	return append(script.Env, expandAll(named, environment(spec, owner, dir))...)
+	return append(script.Env, expandAll(named, environment(spec, owner, dir), false)...)
 }
