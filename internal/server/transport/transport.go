@@ -30,7 +30,7 @@ import (
 
 // Protocol is the ALPN name that tells a peer's connection from an API client's.
 // Its number is the stored format, since processes of two formats must not talk.
-const Protocol = endpoint.PeerProtocol + "8"
+const Protocol = endpoint.PeerProtocol + "9"
 
 // Config describes one process's end of the network.
 type Config struct {

@@ -14,7 +14,7 @@ import (
 // Format is the version of the stored data that this program writes, and the
 // newest that it reads. Opening a folder raises its format, since a program that
 // skipped the fields which it does not know would start held jobs.
-const Format = 8
+const Format = 9
 
 // markedFormat is the first in which data bears the mark of its restore.
 const markedFormat = 5
