@@ -114,7 +114,9 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 	if a.GetSwept() {
 		ending.Ended = ending.ScriptEnded
 	} else if lingers := min(findings.GetLingers(), int64(p.hold.nodeTimeout()+tail)); lingers > 0 {
-		ending.Unheard, ending.Fence = short(findings.Silent), ending.ScriptEnded+lingers
+		if ending.Unheard, ending.Fence = findings.Silent, ending.ScriptEnded+lingers; short(ending.Unheard) != ending.Unheard {
+			ending.Unheard = p.row.Status.Nodes // Part of the list would clear the rest.
+		}
 	}
 	p.row.Ending, p.told, p.scansBefore = ending, p.hold.env.Now(), p.hold.scans
 }

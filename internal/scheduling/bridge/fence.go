@@ -91,9 +91,10 @@ func (p *piece) fence(first bool) {
 	if first {
 		status.Unheard, status.Fence = status.Nodes, int64(core.Never)
 	}
-	if ending.GetEnded() != 0 || ending.GetUnheard() != "" {
+	// A list that cannot be read clears no node.
+	if names, err := hostlist.Expand(ending.GetUnheard()); err == nil && (ending.GetEnded() != 0 || names != nil) {
 		unswept := map[string]bool{}
-		for _, name := range namesIn(ending.Unheard) {
+		for _, name := range names {
 			unswept[name] = true
 		}
 		p.hear(func(name string) bool { return !unswept[name] })

@@ -73,11 +73,9 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 		return verdict, true
 	case p.row.GivenUp != 0:
 		return p.row.Status, p.gone() || p.ranOn()
-	case p.gone():
-		// Slurm may have forgotten a job that is over, or lost one that still runs and can say so.
-		if p.latest != nil || b.reached(h, p.heard.Add(callGap)) {
-			return lost("Slurm no longer knows its job"), true
-		}
+	case p.gone() && b.reached(h, p.heard.Add(callGap)):
+		// A pilot that still calls will tell of its own end, whatever Slurm lists.
+		return lost("Slurm no longer knows its job"), true
 	case p.kill() != 0 && b.reached(h, b.waitFor(p)):
 		return p.giveUp(&wire.RunStatus{Outcome: p.kill(), Released: true, Stopped: int64(p.lastRunning())}), false
 	case b.reached(h, b.waitFor(p)):

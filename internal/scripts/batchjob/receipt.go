@@ -60,12 +60,14 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 		return cmd.Output()
 	}
 	name := ticket.Name + pilot.ReceiptSuffix
-	switch states, err := run("squeue", "--noheader", "--all", "--states=all", fmt.Sprint("--user=", os.Getuid()), "--name="+name, "--format=%T"); {
+	// With --user, squeue lists nothing while the node cannot look its users up.
+	own := fmt.Sprintf("[%d]", os.Getuid())
+	switch states, err := run("squeue", "--noheader", "--all", "--states=all", "--name="+name, "--format=[%U]%T"); {
 	case err != nil:
 		return pilot.NoAnswer
-	case strings.Contains(string(states), "PENDING"):
+	case strings.Contains(string(states), own+"PENDING"):
 		return pilot.Found
-	case len(states) > 0:
+	case strings.Contains(string(states), own):
 		return pilot.Taken
 	}
 	receipt.Job, _ = strconv.ParseUint(os.Getenv("SLURM_JOB_ID"), 10, 64) // Without it, the reaper goes by the name.

@@ -42,24 +42,22 @@ type Account struct {
 // UseLogin has a new client work through a login node, for one of Tutti's users.
 func (c *Client) UseLogin(login Login, owner string) { c.login, c.owner = login, owner }
 
-// ownName returns the name by which Slurm knows one of Tutti's users.
-func (c *Client) ownName(user string) (string, error) {
-	if c.login == nil {
-		return user, nil
-	} else if user != c.owner {
-		return "", bridge.Refusal(fmt.Sprintf("the bridge has only the plain account of %s there, and no right to submit a job as %s: "+
+// plainAccount returns the account on the login node, which serves only its owner.
+func (c *Client) plainAccount(user string) (*Account, error) {
+	if user != c.owner {
+		return nil, bridge.Refusal(fmt.Sprintf("the bridge has only the plain account of %s there, and no right to submit a job as %s: "+
 			`that takes rights = "operator" or "root"`, c.owner, user))
 	}
 	account, err := c.login.Account()
-	if err != nil {
-		return "", err
+	if err == nil {
+		c.owners.note(c.owner, fmt.Sprint(account.UID))
 	}
-	return account.Name, nil
+	return account, err
 }
 
 // scanOwnJobs is scan for a plain account, in which every job is its owner's.
 func (c *Client) scanOwnJobs(known map[bridge.JobID]string, named []string) (*bridge.Scan, error) {
-	account, err := c.login.Account()
+	account, err := c.plainAccount(c.owner)
 	if err != nil {
 		return nil, err
 	}
@@ -67,16 +65,11 @@ func (c *Client) scanOwnJobs(known map[bridge.JobID]string, named []string) (*br
 	if err != nil {
 		return nil, err
 	}
-	renamed := map[bridge.JobID]string{}
-	for id, label := range known {
-		id.User = account.Name
-		renamed[id] = label
-	}
 	said := &sayings{}
-	if said.jobs, err = c.listJobs(config, fmt.Sprint("--user=", account.UID)); err != nil {
+	if said.jobs, err = c.listJobs(config, known, fmt.Sprint("--user=", account.UID)); err != nil {
 		return nil, err
 	}
-	if last := c.lastSaid; last != nil && last.config == config && slices.Equal(last.named, named) && c.onlyWaits(said.jobs, renamed) {
+	if last := c.lastSaid; last != nil && last.config == config && slices.Equal(last.named, named) && c.onlyWaits(said.jobs, c.byNumbers(known, said.jobs)) {
 		said.nodes, said.partial = last.nodes, last.partial
 	} else if said.nodes, said.partial, err = c.listNodes(config, config.covered(named)); err != nil {
 		return nil, err
@@ -85,12 +78,7 @@ func (c *Client) scanOwnJobs(known map[bridge.JobID]string, named []string) (*br
 	for _, r := range said.nodes {
 		c.lastSaid.nodes = append(c.lastSaid.nodes, maps.Clone(r))
 	}
-	s := c.readScan(config, said, renamed, named)
-	for i := range s.Jobs {
-		if s.Jobs[i].User != "" {
-			s.Jobs[i].User = c.owner
-		}
-	}
+	s := c.readScan(config, said, known, named)
 	// A pilot writes its receipt before its job ends, so they are read last.
 	receipts, err := c.login.Receipts()
 	for _, name := range slices.Sorted(maps.Keys(receipts)) {
@@ -146,7 +134,7 @@ func findCommands() string {
 // One that has started leaves its gate by itself, or lives on its lease.
 func (c *Client) CancelQueued() error {
 	own := fmt.Sprint("--user=", os.Geteuid())
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "SubmitTime", "StartTime", folderField}, "--all", "--states=PD", own)
+	records, err := c.list("squeue", []string{"JobID", "State", ownerField, "Name", "Comment", "SubmitTime", "StartTime", folderField}, "--all", "--states=PD", own)
 	c.markNamesakes(records, nil)
 	for _, r := range records {
 		if c.labelOfJob(r) != "" {

@@ -47,7 +47,7 @@ func (l *cannedLogin) Run(cmd Command) (said Result, _ error) {
 
 func plainClient() (*Client, *cannedLogin) {
 	c := New(site.Slurm{Rights: site.User}, &wire.PilotTicket{})
-	login := &cannedLogin{job: record{"JobID": "7", "State": "PENDING", "UserName": "ann42", "Name": "renamed", folderField: "/"}}
+	login := &cannedLogin{job: record{"JobID": "7", "State": "PENDING", ownerField: "42", "Name": "renamed", folderField: "/"}}
 	c.UseLogin(login, "ann")
 	return c, login
 }

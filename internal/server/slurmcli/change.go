@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,9 +22,9 @@ import (
 // Reserve implements bridge.Slurm.
 func (c *Client) Reserve(r bridge.Reservation, user string) error {
 	// In a name, a comma or a dash would mean something to Slurm.
-	owner, err := watchdog.Credential(user, nil)
-	if err != nil {
-		return err
+	owner := c.numberOf(user)
+	if owner == "" {
+		return watchdog.ErrNoAccount
 	}
 	// If all else fails, Slurm removes it within a minute of its having begun and having no job.
 	flags := "Flags=PURGE_COMP=00:00:05"
@@ -33,7 +34,7 @@ func (c *Client) Reserve(r bridge.Reservation, user string) error {
 	if r.OverJobs {
 		flags += ",IGNORE_JOBS"
 	}
-	return c.tell("scontrol", "create", "reservation", "ReservationName="+c.prefix+r.Label, fmt.Sprint("Users=", owner.Uid),
+	return c.tell("scontrol", "create", "reservation", "ReservationName="+c.prefix+r.Label, "Users="+owner,
 		"Nodes="+slurmList(r.Names), "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
 }
 
@@ -111,10 +112,18 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd Command, er
 
 // giveTo has a submission's owner run its command.
 func (c *Client) giveTo(cmd *Command, s bridge.Submission) (err error) {
-	if cmd.owner, err = c.ownName(s.User); err != nil || c.login != nil || s.User == c.operator {
+	if cmd.owner = s.User; c.login != nil {
+		_, err = c.plainAccount(s.User)
 		return err
+	} else if s.User == c.operator {
+		return nil
 	}
-	if cmd.as, err = watchdog.Credential(s.User, s.Group); errors.Is(err, watchdog.ErrNoAccount) {
+	switch cmd.as, err = watchdog.Credential(s.User, s.Group); {
+	case err == nil:
+		c.owners.note(s.User, fmt.Sprint(cmd.as.Uid))
+	case errors.Is(err, watchdog.ErrNoAccount) && c.owners.knows(s.User):
+		return fmt.Errorf("%w: the bridge's machine can no longer look up the account %q", bridge.ErrVetoed, s.User)
+	case errors.Is(err, watchdog.ErrNoAccount):
 		return bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
 	}
 	return err
@@ -190,14 +199,40 @@ func (c *Client) submit(cmd Command) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")
-	number, err := strconv.ParseUint(id, 10, 64)
-	if err == nil {
-		err = c.checkUnchanged(number, cmd)
+	number, err := c.numberIn(output)
+	if err != nil {
+		return 0, err
 	}
+	err = c.checkUnchanged(number, cmd)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.given = append(c.given, number)
+	return number, err
+}
+
+// numberLine matches sbatch's own line, with or without --parsable, which a site's wrapper may drop.
+var numberLine = regexp.MustCompile(`(?m)^(?:Submitted batch job )?(\d{1,18})(?:;\S+| on cluster \S+)?\s*$`)
+
+// numberIn finds a new job's among whatever else a site has sbatch print. If several lines could be that, Slurm is asked.
+func (c *Client) numberIn(output string) (number uint64, err error) {
+	var numbers []string
+	for _, match := range numberLine.FindAllStringSubmatch(output, -1) {
+		numbers = append(numbers, match[1])
+	}
+	if len(numbers) == 1 {
+		return strconv.ParseUint(numbers[0], 10, 64)
+	} else if len(numbers) > 1 {
+		var jobs []record
+		jobs, err = c.list("squeue", []string{"JobID", "Name"}, "--all", "--jobs="+strings.Join(numbers, ","))
+		for _, r := range jobs {
+			if c.labelOf(r["Name"]) != "" {
+				number = max(number, uint64(r.number("JobID")))
+			}
+		}
+	}
+	if number == 0 && err == nil {
+		err = fmt.Errorf("sbatch printed no job's number: %.200q", output)
+	}
 	return number, err
 }
 
@@ -209,37 +244,20 @@ func (c *Client) Cancel(j *bridge.Job) error {
 	} else if c.login != nil && j.Receipt != nil {
 		return c.login.RemoveReceipt(j.Name)
 	}
-	owner, err := c.ownerOf(j)
-	if err != nil {
-		return err
-	}
-	return c.tell("scancel", "--name="+j.Name, c.onlyOf(owner), fmt.Sprint(j.ID))
-}
-
-// onlyOf returns scancel's option for a user's jobs. From version 26 it refuses the name nobody, but not that account's number.
-func (c *Client) onlyOf(user string) string {
-	if c.login != nil {
-		return "--user=" + user // This machine's accounts are others.
-	} else if account, err := watchdog.Credential(user, nil); err == nil {
-		return fmt.Sprint("--user=", account.Uid)
-	}
-	return "--user=" + user
+	return c.tell("scancel", "--name="+j.Name, "--user="+c.ownerOf(j), fmt.Sprint(j.ID))
 }
 
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
 func (c *Client) update(j *bridge.Job, changes ...string) error {
-	owner, err := c.ownerOf(j)
+	records, err := c.list("squeue", []string{ownerField, "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))
 	if err != nil {
 		return err
 	}
-	records, err := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))
-	if err != nil {
-		return err
-	}
-	if len(records) != 1 || records[0]["Name"] != j.Name || records[0]["UserName"] != owner {
+	if len(records) != 1 || records[0]["Name"] != j.Name || records[0][ownerField] != c.ownerOf(j) {
 		return fmt.Errorf("job %d is no longer the bridge's", j.ID)
 	}
 	return c.tell("scontrol", append([]string{"update", fmt.Sprint("JobId=", j.ID)}, changes...)...)
 }
 
-func (c *Client) ownerOf(j *bridge.Job) (string, error) { return c.ownName(cmp.Or(j.User, c.keeper())) }
+// ownerOf returns the number of a job's owner.
+func (c *Client) ownerOf(j *bridge.Job) string { return c.accountOf(cmp.Or(j.User, c.keeper())) }

@@ -21,7 +21,7 @@ import (
 
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
-	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes",
+	"NodeList", "SchedNodes", "Partition", "exit_code", ownerField, "Reason", "Name", "Comment", "ReqNodes",
 	"admin_comment", "BatchHost", "Reservation", "Feature", "MinCpus", "MinMemory", "tres-per-node", "tres-per-job", "tres-per-task",
 	"EligibleTime",
 }
@@ -44,18 +44,21 @@ var verdicts = map[string]wire.Outcome{
 // waitsForNodes matches the reasons of jobs that only the lack of nodes holds back. Newer versions say what the topology lacks.
 var waitsForNodes = regexp.MustCompile(`^(None|Priority|Resources|ReqNodeNotAvail|Nodes required)|(?i:topolog)`)
 
+// tooLong matches the reasons of jobs that pass a bound on one job's time, whether on the clock or over all that it holds.
+var tooLong = regexp.MustCompile(`^PartitionTimeLimit|Max\w*(WallDuration|Minutes)PerJob`)
+
 // root owns the pulse and the reaper's starter, unless the bridge is an Operator's.
 const root = "root"
 
-// identify returns a job with its id, and with its label, user and name if it is the bridge's.
+// identify returns a job with its id, and with its label, user and name if it is the bridge's. Known is by owners' numbers.
 func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	id := r.jobID()
 	j := bridge.Job{ID: id.Number, Submitted: id.Submitted}
 	switch label := cmp.Or(known[id], c.labelOfJob(r)); {
 	case label == "":
 	case label != bridge.Pulse && label != starterLabel:
-		j.Label, j.Name, j.User = label, r["Name"], id.User
-	case id.User == c.keeper():
+		j.Label, j.Name, j.User = label, r["Name"], c.nameOf(id.User)
+	case c.nameOf(id.User) == c.keeper():
 		j.Label, j.Name, j.Signed = label, r["Name"], r["admin_comment"] == signature
 	}
 	return j
@@ -151,7 +154,7 @@ func (r record) receipt(label string) *wire.PilotReceipt {
 
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
-	j.LacksLicence = j.Reason == "Licenses"
+	j.LacksLicence, j.TooLong = j.Reason == "Licenses", j.Label != "" && tooLong.MatchString(j.Reason)
 	j.Totals = countGPUs(r["tres-per-job"]) > 1 || wantsGPUs.MatchString(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
 	for term := range strings.SplitSeq(strings.Trim(r["Feature"], "[]"), "&") {
 		feature, count, _ := strings.Cut(term, "*")

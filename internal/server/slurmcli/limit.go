@@ -28,7 +28,8 @@ func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
 		limit, short = limit+time.Minute, false // Only a trigger could round it up later.
 	}
 	if !c.Reserves() {
-		return c.update(j, fmt.Sprint("TimeLimit=", minutes(limit))) // A user can only lower it.
+		// A user can only lower it, and not below the least that the job asked for.
+		return c.update(j, "TimeMin=1", fmt.Sprint("TimeLimit=", minutes(limit)))
 	}
 	if err := c.setEnd(j, end, limit); err != nil || !short || c.callRounder(j.ID, limit, end) == nil {
 		return err
@@ -79,7 +80,7 @@ func (c *Client) roundUp(words []string) error {
 	limit, end, id := time.Duration(numbers[0])*time.Minute, core.TimeOf(float64(numbers[1])), uint64(numbers[2])
 	var failure error
 	for shiftEnds := time.Now().Add(reaperShift); now() < end && time.Now().Before(shiftEnds); {
-		records, err := c.list("squeue", append([]string{"State", "UserName", "Name"}, endFields...), "--all", "--states=all", fmt.Sprint("--jobs=", id))
+		records, err := c.list("squeue", append([]string{"State", ownerField, "Name"}, endFields...), "--all", "--states=all", fmt.Sprint("--jobs=", id))
 		if failure = err; err != nil {
 			time.Sleep(reaperPause)
 			continue
@@ -87,7 +88,7 @@ func (c *Client) roundUp(words []string) error {
 			return nil
 		}
 		r := records[0]
-		j := &bridge.Job{ID: id, Name: r["Name"], User: r["UserName"], Start: r.time("StartTime"), End: r.time("EndTime"), Limit: r.limit("TimeLimit")}
+		j := &bridge.Job{ID: id, Name: r["Name"], User: c.nameOf(r[ownerField]), Start: r.time("StartTime"), End: r.time("EndTime"), Limit: r.limit("TimeLimit")}
 		switch runsOut := j.Start.Add(limit); {
 		case isOver(r.state()) || j.Limit != limit || end.Sub(runsOut).Abs() >= time.Minute:
 			return nil

@@ -21,8 +21,9 @@ const rankComment = "Shows Tutti your priority. It never starts."
 // scriptsTime is how long one scan goes on asking for scripts.
 const scriptsTime = 500 * time.Millisecond
 
+// jobID has the owner's number for a name.
 func (r record) jobID() bridge.JobID {
-	return bridge.JobID{Number: uint64(r.number("JobID")), User: r["UserName"], Submitted: r.time("SubmitTime")}
+	return bridge.JobID{Number: uint64(r.number("JobID")), User: r[ownerField], Submitted: r.time("SubmitTime")}
 }
 
 // markNamesakes reads the script of each job that has such a name and could run or has another folder, until Slurm has given it once.

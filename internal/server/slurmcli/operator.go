@@ -26,7 +26,10 @@ const besideWord = "beside"
 func (c *Client) isOperator() bool { return c.Rights == site.Operator }
 
 // RunAs tells a new client of an Operator's the name of that account.
-func (c *Client) RunAs(name string) { c.operator, c.ticket.Keeper = name, name }
+func (c *Client) RunAs(name string) {
+	c.operator, c.ticket.Keeper = name, name
+	c.owners.note(name, fmt.Sprint(os.Geteuid()))
+}
 
 // keeper is the account whose job the pulse is.
 func (c *Client) keeper() string { return cmp.Or(c.operator, root) }

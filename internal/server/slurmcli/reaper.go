@@ -158,6 +158,7 @@ func Reap(args []string) error {
 	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
 	if len(args) == 5 {
 		c.Rights, c.operator = site.Operator, args[4]
+		c.owners.note(c.operator, fmt.Sprint(os.Geteuid()))
 	} else if len(args) > 4 {
 		return c.roundUpSurely(args[3:6])
 	}
@@ -255,7 +256,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil, false), ends: map[receiptKey]string{}}
-	fields := append([]string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
+	fields := append([]string{"JobID", "State", ownerField, "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
 	records, err := c.list("squeue", append(fields, folderField), "--all", "--states=all")
 	c.markNamesakes(records, nil)
 	for _, r := range records {
@@ -282,7 +283,7 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 	switch {
 	case isOver(state) && r.number("RestartCnt") == 0:
 		// A job that Slurm has requeued was ended by a sweep, long after its piece.
-		l.ends[receiptKey{number: j.ID, user: r["UserName"]}] = r.copyEnd()
+		l.ends[receiptKey{number: j.ID, user: r[ownerField]}] = r.copyEnd()
 	case isOver(state):
 	case j.Label == "":
 		if guests[j.ID] && j.State == bridge.Running {
@@ -304,7 +305,7 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 // endorse writes on each receipt how its pilot's job ended, which Slurm will soon forget.
 func (c *Client) endorse(found *leftovers) {
 	for _, j := range found.blank {
-		if end := found.ends[receiptKey{number: j.Receipt.GetJob(), user: j.User}]; end != "" && !c.isOperator() {
+		if end := found.ends[receiptKey{number: j.Receipt.GetJob(), user: c.accountOf(j.User)}]; end != "" && !c.isOperator() {
 			_ = c.update(&j, "AdminComment="+end) // The next look, if there is one, tries again.
 		}
 	}

@@ -62,8 +62,12 @@ func says(err error, phrases ...string) bool {
 // checkUnchanged cancels a job that a plug-in has just made useless. No scan would find one that it has renamed, so that
 // would be submitted without end. For the others a workflow would wait for ever.
 func (c *Client) checkUnchanged(id uint64, cmd Command) error {
-	jobs, _ := c.list("squeue", []string{"UserName", "Name", "Reason", "Partition", "Reservation"}, "--all", fmt.Sprint("--jobs=", id)) // The next one is checked too.
-	if len(jobs) != 1 || jobs[0]["UserName"] != cmd.owner {
+	owner := c.accountOf(cmd.owner)
+	jobs, err := c.list("squeue", []string{ownerField, "Name", "Reason", "Partition", "Reservation"}, "--all", fmt.Sprint("--jobs=", id))
+	if err != nil && !isUnknownJob(err) {
+		c.unchecked.Store(id, cmd)
+	}
+	if len(jobs) != 1 || jobs[0][ownerField] != owner {
 		return nil
 	}
 	var change string
@@ -75,7 +79,18 @@ func (c *Client) checkUnchanged(id uint64, cmd Command) error {
 	if change == "" {
 		return nil
 	}
-	return errors.Join(bridge.Refusal("a plug-in of Slurm's "+change), c.tell("scancel", c.onlyOf(cmd.owner), fmt.Sprint(id)))
+	return errors.Join(bridge.Refusal("a plug-in of Slurm's "+change), c.tell("scancel", "--user="+owner, fmt.Sprint(id)))
+}
+
+// checkAgain is for the jobs that Slurm did not show when they were new. It comes before any scan that could.
+// One that it cancels is submitted again, and the refusal then reaches its owner.
+func (c *Client) checkAgain() {
+	c.unchecked.Range(func(id, cmd any) bool {
+		c.unchecked.Delete(id)
+		_ = c.checkUnchanged(id.(uint64), cmd.(Command))
+		_, failed := c.unchecked.Load(id)
+		return !failed
+	})
 }
 
 // harmfulChange says how Slurm's record of a new job differs from its submission, if it can no longer do its work.

@@ -23,6 +23,7 @@ func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bri
 	if c.login != nil {
 		scan = c.scanOwnJobs
 	}
+	c.checkAgain()
 	s, err := scan(known, partitions)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,7 +67,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		return err
 	})
 	asking.Go(func() (err error) {
-		said.jobs, err = c.listJobs(config)
+		said.jobs, err = c.listJobs(config, known)
 		return err
 	})
 	asking.Go(func() (err error) {
@@ -93,13 +94,9 @@ func (c *config) existing(named []string) []string {
 
 func (c *config) covered(named []string) []string { return append(c.existing(named), c.partition) }
 
-func (c *Client) listJobs(config *config, only ...string) ([]record, error) {
-	fields := slices.Concat(jobFields, config.victimFields(), config.noticeFields, config.payerFields, []string{folderField})
-	return c.list("squeue", fields, append(only, "--all", "--states=all")...)
-}
-
 func (c *Client) readScan(config *config, said *sayings, known map[bridge.JobID]string, named []string) *bridge.Scan {
 	nodes, jobs, reservations := said.nodes, said.jobs, said.reservations
+	known = c.byNumbers(known, jobs)
 	c.markNamesakes(jobs, known)
 	c.noteNumbers(jobs)
 	s := &bridge.Scan{Settings: config.Settings, Partial: said.partial, Jobs: said.triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
@@ -168,6 +165,9 @@ func (c *Client) list(name string, fields []string, args ...string) ([]record, e
 	for row := range slices.Chunk(values, len(fields)) {
 		r := make(record, len(fields))
 		for i, value := range row {
+			if i == 0 {
+				value = value[strings.LastIndexByte(value, '\n')+1:] // A site's wrapper may print a banner first.
+			}
 			if fields[i] != "Name" {
 				value = strings.ToValidUTF8(strings.TrimSpace(value), "?")
 			}

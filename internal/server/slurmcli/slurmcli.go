@@ -37,6 +37,10 @@ const passesLimit = "the job would pass "
 // submissionFailed begins sbatch's last line if the controller has not taken a job. A plug-in's own words come before that.
 const submissionFailed = "Batch job submission failed"
 
+// unknownUser is squeue's complaint of a user whom it cannot look up. It then lists nothing, and exits with 0. Other complaints
+// of a command that succeeds are not failures, since each repeats a site's mistakes in slurm.conf.
+const unknownUser = "squeue: error: Invalid user"
+
 // A Client is one cluster's bridge.Slurm.
 type Client struct {
 	site.Slurm
@@ -52,10 +56,16 @@ type Client struct {
 	// refusesRoot is set once Slurm has refused a job of root's.
 	refusesRoot atomic.Bool
 
-	// sleepers, lastSaid and namesakes are for one scan at a time.
+	owners owners
+	// unchecked has the commands of the new jobs that are owed a checkUnchanged, by their numbers.
+	unchecked sync.Map
+
+	// sleepers, lastSaid, denied and namesakes are for one scan at a time.
 	lastSaid  *sayings
 	sleepers  sleepers
 	namesakes map[bridge.JobID]bool
+	// denied has the numbers of the known jobs that Slurm has said it lacks.
+	denied map[uint64]bool
 	// listings has each by its fields. Mu guards what is in them.
 	listings sync.Map
 
@@ -155,7 +165,9 @@ func (c *Client) Run(cmd Command) Result {
 		throughSudo(process, cmd.as)
 	}
 	output, err := process.Output()
-	if err == nil {
+	if err == nil && strings.Contains(complaint.String(), unknownUser) {
+		return Result{Cause: "it cannot look up the account, as while a directory service is away"}
+	} else if err == nil {
 		return Result{Output: string(output)}
 	}
 	lines := strings.Split(strings.TrimSpace(complaint.String()), "\n")
