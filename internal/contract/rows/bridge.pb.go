@@ -631,8 +631,14 @@ type BridgeHold_Piece struct {
 	// QueuedFor is how long the last pilot to arrive had waited in the queue.
 	QueuedFor int64 `protobuf:"varint,5603,opt,name=queued_for,json=queuedFor,proto3" json:"queued_for,omitempty"`
 	// Left is when the one before was given up, and not_before the soonest that another may follow.
-	Left          int64 `protobuf:"varint,5604,opt,name=left,proto3" json:"left,omitempty"`
-	NotBefore     int64 `protobuf:"varint,5605,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	Left      int64 `protobuf:"varint,5604,opt,name=left,proto3" json:"left,omitempty"`
+	NotBefore int64 `protobuf:"varint,5605,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// Failures counts the pilots in a row that were lost on their way to the gate.
+	Failures uint32 `protobuf:"varint,5606,opt,name=failures,proto3" json:"failures,omitempty"`
+	// Halvings is how often the time to wait at the gate has been halved, since Slurm would not start so long a job.
+	Halvings uint32 `protobuf:"varint,5607,opt,name=halvings,proto3" json:"halvings,omitempty"`
+	// LastWord is when any pilot was last heard, or a little before that.
+	LastWord      int64 `protobuf:"varint,5608,opt,name=last_word,json=lastWord,proto3" json:"last_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +820,27 @@ func (x *BridgeHold_Piece) GetNotBefore() int64 {
 	return 0
 }
 
+func (x *BridgeHold_Piece) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetHalvings() uint32 {
+	if x != nil {
+		return x.Halvings
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetLastWord() int64 {
+	if x != nil {
+		return x.LastWord
+	}
+	return 0
+}
+
 // Queued marks a hold whose pilots wait in Slurm's queue. Its claims have no reservation.
 type BridgeHold_Queued struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -951,7 +978,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xc1\x10\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x99\x11\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -989,7 +1016,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x9c\x05\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xf4\x05\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1016,7 +1043,10 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"queued_for\x18\xe3+ \x01(\x03R\tqueuedFor\x12\x13\n" +
 	"\x04left\x18\xe4+ \x01(\x03R\x04left\x12\x1e\n" +
 	"\n" +
-	"not_before\x18\xe5+ \x01(\x03R\tnotBefore\x1ah\n" +
+	"not_before\x18\xe5+ \x01(\x03R\tnotBefore\x12\x1b\n" +
+	"\bfailures\x18\xe6+ \x01(\rR\bfailures\x12\x1b\n" +
+	"\bhalvings\x18\xe7+ \x01(\rR\bhalvings\x12\x1c\n" +
+	"\tlast_word\x18\xe8+ \x01(\x03R\blastWord\x1ah\n" +
 	"\x06Queued\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12*\n" +
 	"\awaiting\x18\x02 \x01(\v2\x10.tutti.wire.PartR\awaiting\x12\x1c\n" +

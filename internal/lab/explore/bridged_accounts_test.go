@@ -12,7 +12,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/slurmsim"
 	"tutti/internal/lab/trace"
@@ -197,15 +196,16 @@ func TestPilotsThatCannotReachTheBridgeAreTriedLessAndLessOften(t *testing.T) {
 	r, a, b := twoSlurms(t, 12, true)
 	a.pilots.CutOff = true
 	r.sim.RunUntil(20)
-	r.couple("ann", 4, a, b, nil)
+	id := r.couple("ann", 4, a, b, nil)
 	r.sim.RunUntil(3600)
 	before := a.Stats.PilotSeconds
 	r.sim.RunUntil(7200)
-	var wrong error
 	if second := a.Stats.PilotSeconds - before; second > before/2 {
-		wrong = fmt.Errorf("its pilots took %.0f node-seconds in the first hour, and %.0f in the second", before, second)
+		t.Errorf("its pilots took %.0f node-seconds in the first hour, and %.0f in the second", before, second)
 	}
-	knownbug.Expect(t, "T62-1", wrong)
+	if job := r.jobAt(t, 4*3600, id); job.Summary.State != tuttiv1.State_STATE_FAILED || !strings.Contains(job.Summary.Reason, "could not reach the bridge's replicas") {
+		t.Errorf("after four hours it is %v", job.Summary)
+	}
 }
 
 func TestAPilotIdlesNoLongerThanItsMaxIdleAndSaysHowLongItDid(t *testing.T) {

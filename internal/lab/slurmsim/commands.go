@@ -95,7 +95,7 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 		c.addUrgent(s)
 	}
 	for j := range c.everyJob {
-		if j.Label != "" || j.State != bridge.Over && !s.Unprivileged { // As with PrivateData.
+		if j.Label != "" && !c.Unlisted || j.Label == "" && j.State != bridge.Over && !s.Unprivileged { // As with PrivateData.
 			s.Jobs = append(s.Jobs, j.Job)
 			c.complete(&s.Jobs[len(s.Jobs)-1], j)
 		}
@@ -211,7 +211,11 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		switch r := c.reservationNamed(s.Reservation); {
 		case s.User == Stranger:
 			return bridge.Refusal("no such account")
+		case c.MaxSubmitJobs != 0 && c.jobsOf(s.User) >= c.MaxSubmitJobs:
+			return bridge.ErrTooManyJobs
 		case s.Ticket == nil:
+		case c.MaxWall != 0 && s.Limit > c.MaxWall:
+			j.TooLong, j.Reason = true, "QOSMaxWallDurationPerJobLimit"
 		case s.Reservation == "":
 			j.State, j.minLimit, j.usable = bridge.Queued, s.MinLimit, newNodeSet(c.Nodes)
 			j.usable.add(j.named...)
@@ -222,10 +226,23 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		}
 		if serial := c.serial + 1; s.Ticket != nil {
 			j.ticket, j.program = s.Ticket, func(exit func(int32)) func(bool) { return c.Pilot(s.Ticket, c.surroundings(s, serial))(exit) }
+			c.Taken++
 		}
-		c.add(j)
+		if c.add(j); c.LostAnswers > 0 {
+			c.LostAnswers--
+			return errors.New("socket timed out")
+		}
 		return nil
 	})
+}
+
+func (c *Cluster) jobsOf(user string) (count int) {
+	for j := range c.everyJob {
+		if j.owner == user && j.State != bridge.Over {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Cluster) surroundings(s bridge.Submission, serial int) Surroundings {

@@ -115,7 +115,15 @@ type Cluster struct {
 	upSince core.Time
 	// CutOff keeps the bridge from Slurm, and Mute only keeps Slurm's answers from it.
 	CutOff, Mute bool
-	down         []bool
+	// LostAnswers is how many more of the jobs that it takes are not acknowledged, and Unlisted keeps the bridge's out of scans.
+	LostAnswers int
+	Unlisted    bool
+	// MaxSubmitJobs bounds a user's jobs, and MaxWall the limit of one that is to start, unless they are zero.
+	MaxSubmitJobs int
+	MaxWall       time.Duration
+	// Taken counts the pilots that it has taken.
+	Taken int
+	down  []bool
 	// sick has the nodes whose prologs fail or hang, and drained those that Slurm has found out.
 	sick    map[int32]Sickness
 	drained map[int32]bool

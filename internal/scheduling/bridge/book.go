@@ -179,7 +179,7 @@ func (b *book) step(h *hold) {
 	}
 	b.awaitAbandoned(h)
 	for _, p := range h.pieces {
-		if p.row.Status.Unheard != "" {
+		if p.saveLastWord(); p.row.Status.Unheard != "" {
 			b.awaitWord(p)
 		}
 		b.passOrders(p)

@@ -61,6 +61,8 @@ type piece struct {
 	// failure is what came of the last try at submitting it, and submissions counts the tries that Slurm took.
 	failure     error
 	submissions int
+	// veto is Slurm's run of refusals of a piece's queued pilots.
+	veto veto
 }
 
 func (b *book) followPieces(h *hold) {
@@ -95,6 +97,7 @@ func (p *piece) submitted(err error) {
 	if p.failure = err; err == nil {
 		p.submissions++
 	}
+	p.veto.note(aboutTheJob(err), p.hold.env.Now())
 }
 
 // task returns an empty one until an attempt has claimed the pilot.
@@ -140,6 +143,9 @@ func (p *piece) noteJob() {
 	if j == nil {
 		return
 	}
+	if j.State < Completing && !isRefusal(p.failure) {
+		p.failure, p.veto = nil, veto{} // Slurm has taken it, whatever became of the answer.
+	}
 	before := proto.CloneOf(row)
 	row.Job, row.Submitted = j.ID, int64(j.Submitted)
 	if status := row.Status; p.hold.row.Phase == launched {
@@ -175,6 +181,22 @@ func (s *shared) ownJob(key jobKey) *Job {
 
 func (p *piece) silence() time.Duration { return p.hold.env.Now().Sub(p.heard) }
 
+// lastWord is when the pilot is known to have last spoken, to this leader or another.
+func (p *piece) lastWord() core.Time {
+	if p.latest == nil {
+		return core.Time(p.row.LastWord)
+	}
+	return p.spoke
+}
+
+// saveLastWord does that as a silence begins, and each minute in case this leader dies. It is no news for the clerk.
+func (p *piece) saveLastWord() {
+	if news := p.lastWord().Sub(core.Time(p.row.LastWord)); news >= time.Minute || news > 0 && p.silence() >= callGap {
+		p.row.LastWord = int64(p.lastWord())
+		p.hold.env.Put(p.hold.key(), p.hold.row)
+	}
+}
+
 func (p *piece) atGate() bool {
 	j := p.job()
 	return p.latest.GetReady() && !p.isToStage() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
@@ -204,7 +226,9 @@ func (p *piece) describe() *wire.RunStatus {
 	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
 		status = proto.CloneOf(status)
 		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.lastRunning()), Awaited: awaited}
-		if p.latest.GetMissing() != "" && p.silence() < callGap {
+		if p.latest == nil && p.row.LastWord != 0 {
+			status.Silence.Since = min(status.Silence.Since, max(p.row.LastWord, int64(p.hold.start())))
+		} else if p.latest.GetMissing() != "" && p.silence() < callGap {
 			status.Silence.Nodes = short(p.latest.Missing)
 		}
 	}

@@ -180,7 +180,7 @@ func (b *book) stepUnclaimed(h *hold) {
 		return
 	}
 	for _, p := range h.pieces {
-		if p.deferred() {
+		if p.saveLastWord(); p.deferred() {
 			if b.reached(h, b.queueDue(p)) {
 				b.queuePilot(p)
 			}
@@ -188,10 +188,9 @@ func (b *book) stepUnclaimed(h *hold) {
 			if !t.passing {
 				b.suspect(h, t.node)
 			}
-			b.deferPiece(p, t.why)
-			if h.row.Reason = t.why; !t.passing {
-				p.row.NotBefore = int64(b.env.Now().Add(h.waitedBy(b.env.Now()) / 4))
-			}
+			b.replaceLost(p, t.why)
+		} else if j := p.job(); j != nil && j.TooLong && j.Limit > p.leastLimit() {
+			b.deferPiece(p, fmt.Sprintf("Slurm would not start its job %d with so long a limit (%s)", j.ID, j.Reason)).row.Halvings++
 		} else if why := b.reasonToLeave(p); why != "" {
 			b.deferPiece(p, why)
 		}
@@ -213,7 +212,7 @@ func (b *book) queueDue(p *piece) core.Time {
 	h, pt := p.hold, b.line.parts[p.hold.id.Job]
 	due, left := core.Time(max(p.row.NotBefore, h.row.Part.Begin)), core.Time(p.row.Left)
 	switch {
-	case pt == nil:
+	case pt == nil || p.row.Failures >= mostFailures:
 		return core.Never // Only the parent can say whether it still waits.
 	case p.row.Left == 0:
 		return due
@@ -245,7 +244,7 @@ type aim struct {
 
 func (a *aim) note(start, now core.Time) {
 	passed := now.Sub(a.at)
-	*a = aim{start, now, start != core.Never && (start.Sub(a.start)-passed).Abs() < passed/2}
+	*a = aim{start, now, a.at != 0 && start != core.Never && (start.Sub(a.start)-passed).Abs() < passed/2}
 }
 
 func (b *book) queuePilot(p *piece) {
@@ -256,23 +255,27 @@ func (b *book) queuePilot(p *piece) {
 	h.save()
 }
 
-// deferPiece gives a pilot up, and keeps its piece's record.
-func (b *book) deferPiece(p *piece, why string) {
+// deferPiece gives a pilot up, and returns what keeps its piece's record.
+func (b *book) deferPiece(p *piece, why string) *piece {
 	h, old, now := p.hold, p.row, int64(b.env.Now())
 	b.drop(p)
-	row := &rows.BridgeHold_Piece{Token: b.newToken(), Status: &wire.RunStatus{Idle: int64(p.idle())}, Left: old.Left, QueuedFor: old.QueuedFor}
+	row := &rows.BridgeHold_Piece{
+		Token: b.newToken(), Status: &wire.RunStatus{Idle: int64(p.idle())}, Left: old.Left, QueuedFor: old.QueuedFor, Failures: old.Failures, Halvings: old.Halvings,
+	}
 	if old.Arrived != 0 {
 		row.Left = now
 	}
 	h.row.Pieces[p.index], h.pieces[p.index], h.row.Reason = row, b.follow(h, p.index, row), why
+	h.pieces[p.index].veto = p.veto
 	h.save()
 	b.wake(h)
+	return h.pieces[p.index]
 }
 
 // noteArrival follows a call. It saves when a queued pilot first came to its gate.
 func (p *piece) noteArrival() {
 	if now := int64(p.hold.env.Now()); p.hold.queued() && p.row.Arrived == 0 && p.latest.Ready {
-		p.row.Arrived, p.row.QueuedFor = now, now-p.row.QueuedAt
+		p.row.Arrived, p.row.QueuedFor, p.row.Failures = now, now-p.row.QueuedAt, 0
 	}
 }
 
@@ -280,7 +283,11 @@ func (p *piece) noteArrival() {
 func (p *piece) idle() time.Duration {
 	idle := time.Duration(p.row.Status.Idle)
 	if p.row.Arrived != 0 {
-		idle += max(0, p.heard.Sub(core.Time(p.row.Arrived)))
+		until := p.lastWord()
+		if j := p.job(); j != nil && j.State == Over {
+			until = max(until, min(j.End, p.hold.env.Now()))
+		}
+		idle += max(0, until.Sub(core.Time(p.row.Arrived)))
 	}
 	return idle
 }
@@ -303,6 +310,24 @@ func (h *hold) latestStart() core.Time {
 	return latest
 }
 
+// patienceEnds is when a pilot at its gate stops waiting for its partners to have room.
+func (p *piece) patienceEnds() core.Time {
+	arrived := core.Time(p.row.Arrived)
+	return arrived.Add(p.hold.waitedBy(arrived))
+}
+
+// lastOffer is the latest start that pilots at their gates are offered for. That is past their patience only for a partner
+// that has room already, and needs just its lead time.
+func (h *hold) lastOffer(partners aim) core.Time {
+	last := h.latestStart()
+	for _, p := range h.pieces {
+		if !partners.recedes {
+			last = min(last, p.patienceEnds().Add(core.ArmAhead+stageTime(h.row.Part)))
+		}
+	}
+	return last
+}
+
 // reasonToLeave says why an unclaimed pilot is to give its nodes back now, or returns "".
 func (b *book) reasonToLeave(p *piece) string {
 	h, j, arrived := p.hold, p.job(), core.Time(p.row.Arrived)
@@ -316,7 +341,7 @@ func (b *book) reasonToLeave(p *piece) string {
 	switch {
 	case !b.link.Up() && b.reached(h, b.link.LeaseEnd()):
 		return "the cluster lost touch with the parent"
-	case b.reached(h, min(arrived.Add(h.waitedBy(arrived)), p.latestStart().Add(-core.ArmAhead-stageTime(h.row.Part)))):
+	case b.reached(h, min(p.patienceEnds(), p.latestStart().Add(-core.ArmAhead-stageTime(h.row.Part)))):
 		return "its partners did not come in time"
 	case b.reached(h, arrived.Add(yieldAfter)) && b.blocksElder(p):
 		return "an older workflow needed its nodes"

@@ -36,12 +36,15 @@ func (l *line) lookAtQueue(spec *wire.Part) outlook {
 	if h == nil {
 		return outlook{reason: fmt.Sprintf("%d workflows have jobs in Slurm's queue, which is the most", l.book.unclaimed)}
 	}
+	if o, refused := l.lookAtRefusals(spec, h); refused {
+		return o
+	}
 	o := outlook{reason: h.describeWait(), queued: true}
 	for _, p := range h.pieces {
 		o.start = max(o.start, p.expected())
 	}
-	if first := max(h.soonestStart(), core.Time(spec.Begin)); h.atGate() && h.mayStartSoon() && first <= h.latestStart() {
-		o.turn, o.start, o.steps = true, first, []step{{first, ownRoom}, {h.latestStart() + 1, 0}}
+	if first, last := max(h.soonestStart(), core.Time(spec.Begin)), h.lastOffer(l.parts[spec.Job].aim); h.atGate() && h.mayStartSoon() && first <= last {
+		o.turn, o.start, o.steps = true, first, []step{{first, ownRoom}, {last + 1, 0}}
 	} else if o.start == core.Never {
 		o.start = 0
 	}
@@ -114,7 +117,7 @@ func limitWith(spec *wire.Part, piece *tuttiv1.Piece, idle time.Duration) time.D
 // later pilots then wait. So Slurm is asked about only one, and each cluster takes the owner's workflows in the same order.
 func (b *book) queueErrands(h *hold, atLimit map[string]bool) (errands []errand) {
 	for _, p := range h.pieces {
-		if user := h.row.Part.User; h.unclaimed() && !p.deferred() && p.job() == nil && p.latest == nil && !atLimit[user] {
+		if user := h.row.Part.User; h.unclaimed() && !p.deferred() && p.job() == nil && !p.wasTaken() && !atLimit[user] {
 			errands, atLimit[user] = append(errands, b.submitQueued(p)), errors.Is(p.failure, ErrTooManyJobs)
 		}
 	}
@@ -132,7 +135,8 @@ func (b *book) submitQueued(p *piece) errand {
 	if p.row.Left != 0 {
 		needed = min(maxIdleOf(spec), h.waitedBy(b.env.Now()))
 	}
-	s.MinLimit, s.Limit = limitWith(spec, piece, prolog+needed), limitWith(spec, piece, prolog+max(needed, maxIdleOf(spec)))
+	wanted := max(leastIdle, (prolog+max(needed, maxIdleOf(spec)))>>p.row.Halvings)
+	s.MinLimit, s.Limit = limitWith(spec, piece, min(prolog+needed, wanted)), limitWith(spec, piece, wanted)
 	if most := v.partitionOf(piece).MaxLimit; most >= limitOf(spec, piece) {
 		s.MinLimit, s.Limit = min(s.MinLimit, most), min(s.Limit, most)
 	}
@@ -147,7 +151,7 @@ func (b *book) submitQueued(p *piece) errand {
 	}
 	s.Names, s.Spares, s.Excluded = v.names(usable), int32(len(usable))-s.Size, v.names(others)
 	shortest := s
-	shortest.Limit, shortest.MinLimit = min(s.Limit, limitWith(spec, piece, leastIdle)), 0
+	shortest.Limit, shortest.MinLimit = min(s.Limit, p.leastLimit()), 0
 	return errand{
 		name: "submit " + s.Label, pause: quietPeriod,
 		do: func(slurm Slurm) error {
@@ -157,22 +161,7 @@ func (b *book) submitQueued(p *piece) errand {
 			}
 			return err
 		},
-		done: func(err error) {
-			p.submitted(err)
-			b.line.noteSubmission(spec, jobFor(spec, piece), err)
-		},
-	}
-}
-
-// noteSubmission has a queued pilot stand for its part's probe, in showing whether Slurm takes such a job.
-func (l *line) noteSubmission(spec *wire.Part, job Submission, err error) {
-	for _, like := range probesFor(spec) {
-		if p := l.probes[like.Label]; p != nil && like.payer() == job.payer() {
-			p.submitted(err, l.env.Now())
-		}
-	}
-	if err == nil && l.parts[spec.Job] != nil {
-		l.admitted.add(spec, byAccounting)
+		done: p.submitted,
 	}
 }
 

@@ -1,0 +1,75 @@
+package bridge
+
+import (
+	"fmt"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/units"
+)
+
+// What goes wrong with a queued pilot is its own piece's affair. A lost one is replaced at once the first time, then after
+// a pause that doubles, and in the end its workflow fails. A pilot that comes to its gate wipes that count out.
+
+const (
+	firstFailurePause, longestFailurePause = 10 * time.Second, 30 * time.Minute
+	mostFailures                           = 12
+	// A pilot that goes from the queue after blamelessWait is no failure. Its bridge may have been away for the night.
+	blamelessWait = 10 * time.Minute
+)
+
+// wasTaken reports whether Slurm is known to have had a pilot. Its label is then never submitted again.
+func (p *piece) wasTaken() bool { return p.submissions > 0 || p.row.Job != 0 || p.latest != nil }
+
+// hasVanished reports whether Slurm no longer has such a pilot, and that is silent.
+func (b *book) hasVanished(p *piece) bool {
+	return p.wasTaken() && p.job() == nil && b.fresh() && b.reached(p.hold, p.heard.Add(callGap))
+}
+
+// replaceLost defers a piece until it may have another pilot.
+func (b *book) replaceLost(p *piece, why string) {
+	j, now := p.job(), b.env.Now()
+	blameless := (j == nil || j.First == "") && now.Sub(core.Time(p.row.QueuedAt)) >= blamelessWait
+	row := b.deferPiece(p, why).row
+	if !blameless {
+		row.Failures++
+	}
+	var pause time.Duration
+	if row.Failures > 1 && !blameless {
+		pause = min(firstFailurePause<<(row.Failures-2), longestFailurePause)
+	}
+	row.NotBefore = int64(now.Add(pause))
+}
+
+// leastLimit is the shortest with which a queued pilot is of any use.
+func (p *piece) leastLimit() time.Duration {
+	return limitWith(p.hold.row.Part, p.hold.row.Part.Pieces[p.index], leastIdle)
+}
+
+// lookAtRefusals returns the outlook of a part if Slurm will not have one of its pilots, or will not run it.
+func (l *line) lookAtRefusals(spec *wire.Part, h *hold) (_ outlook, refused bool) {
+	taken := true
+	for _, p := range h.pieces {
+		var why string
+		switch j := p.job(); {
+		case p.row.Failures >= mostFailures:
+			return outlook{refused: true, reason: fmt.Sprintf("%d of its Slurm jobs in a row did not come to the gate; at the last try, %s", mostFailures, h.row.Reason)}, true
+		case isRefusal(p.veto.err) || p.veto.lasted(vetoPatience):
+			why = p.veto.err.Error()
+		case p.veto.err != nil:
+			return outlook{reason: p.veto.err.Error()}, true
+		case j != nil && j.TooLong && j.Limit <= p.leastLimit():
+			why = fmt.Sprintf("its job needs %s to wait for its partners and run, which is more than Slurm allows it (%s): shorten its time limit",
+				units.FormatDuration(j.Limit), j.Reason)
+		default:
+			taken = taken && j != nil && !j.TooLong
+			continue
+		}
+		return outlook{reason: why, refused: l.admitted.refuse(spec, byAccounting)}, true
+	}
+	if taken {
+		l.admitted.add(spec, byAccounting)
+	}
+	return outlook{}, false
+}
