@@ -9,9 +9,11 @@ import (
 
 	"tutti/internal/cli"
 	"tutti/internal/frontend/slurm"
+	"tutti/internal/server/login"
 )
 
 func main() {
+	login.ExitIfAskpass()
 	if name := filepath.Base(os.Args[0]); slurm.Answers(name) {
 		os.Exit(slurm.Main(name, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// The pause before another try doubles from firstPause to longestPause, since a centre may ban those who fail often.
-	firstPause, longestPause = 4 * time.Second, time.Minute
+	// The pause before another try doubles from firstPause to longestPause. After a refusal it goes on to refusedPause,
+	// since a centre may ban those who fail often.
+	firstPause, longestPause, refusedPause = 4 * time.Second, time.Minute, 15 * time.Minute
 	// requestPatience is how long an answer may take, beyond any time that the request itself allows.
 	requestPatience = 30 * time.Second
 	// largestAnswer bounds what a login node can make the bridge read.
@@ -47,6 +48,9 @@ type connection struct {
 	session *yamux.Session
 	account slurmcli.Account
 	failure error
+	// refused is set if the failure was a server's turning the login down.
+	refused bool
+	pacer   *pacer
 }
 
 // NewLink returns one that lasts as long as ctx.
@@ -73,8 +77,7 @@ func (l *Link) follow(c *connection) {
 	if l.use(c); c.failure == nil && time.Since(began) > longestPause {
 		l.pause = firstPause
 	} else {
-		time.Sleep(l.pause)
-		l.pause = min(2*l.pause, longestPause)
+		l.rest(c.refused)
 	}
 	l.mu.Lock()
 	l.latest = nil
@@ -84,12 +87,39 @@ func (l *Link) follow(c *connection) {
 	}
 }
 
+// rest follows a failure. A long one ends as soon as the user opens a shared connection, which costs no login to look for.
+func (l *Link) rest(refused bool) {
+	pause, shared := min(l.pause, longestPause), func() bool { return refused && sshCommand(l.ctx, l.bridge.Settings.Login, "-O", "check").Run() == nil }
+	if refused {
+		pause = l.pause
+	}
+	l.pause = min(2*pause, refusedPause)
+	for until, was := time.Now().Add(pause), shared(); time.Now().Before(until) && l.ctx.Err() == nil && (was || !shared()); {
+		time.Sleep(min(firstPause, time.Until(until)))
+	}
+}
+
+// connected reports whether there is a connection, and makes none.
+func (l *Link) connected() bool {
+	l.mu.Lock()
+	c := l.latest
+	l.mu.Unlock()
+	if c == nil {
+		return false
+	}
+	<-c.made
+	return c.failure == nil && !c.session.IsClosed()
+}
+
 // use makes a connection, and returns when that has failed or ended.
 func (l *Link) use(c *connection) {
 	shell, err := startShell(l.ctx, l.bridge.Settings)
 	if err == nil {
 		defer shell.end()
-		err = l.greet(c, shell)
+		if err = l.greet(c, shell); err != nil {
+			shell.end()
+			c.refused = shell.wasRefused()
+		}
 	}
 	if err != nil {
 		c.failure = fmt.Errorf("cannot use %s: %w", l.name(), err)
@@ -105,7 +135,7 @@ func (l *Link) use(c *connection) {
 			l.log.Warn("lost the login node", "error", shell.blame(err))
 			return
 		}
-		go l.passOn(stream)
+		go l.passOn(c.pacer.pace(stream))
 	}
 }
 
@@ -121,6 +151,7 @@ func (l *Link) greet(c *connection, shell *shell) error {
 		return shell.blame(err)
 	}
 	c.session, _ = yamux.Client(shell, sessionConfig(), nil) // The configuration is sound.
+	c.pacer = newPacer(c.session)
 	said, err := c.ask(request{Hello: &l.bridge}, 0)
 	switch {
 	case err != nil:
@@ -133,7 +164,7 @@ func (l *Link) greet(c *connection, shell *shell) error {
 }
 
 // passOn joins a pilot's call to the replica that its first byte names.
-func (l *Link) passOn(stream *yamux.Stream) {
+func (l *Link) passOn(stream net.Conn) {
 	defer stream.Close()
 	var replica [1]byte
 	if _, err := io.ReadFull(stream, replica[:]); err != nil || int(replica[0]) >= len(l.bridge.Addresses) {
@@ -153,7 +184,7 @@ func (c *connection) ask(r request, allowed time.Duration) (said answer, _ error
 	}
 	defer stream.Close()
 	_ = stream.SetDeadline(time.Now().Add(allowed + requestPatience)) // It cannot fail.
-	if err := gob.NewEncoder(stream).Encode(r); err != nil {
+	if err := gob.NewEncoder(c.pacer.pace(stream)).Encode(r); err != nil {
 		return said, err
 	}
 	err = gob.NewDecoder(io.LimitReader(stream, largestAnswer)).Decode(&said)

@@ -54,6 +54,7 @@ func failureThrough(t *testing.T, script string, settings site.Slurm) string {
 	if err := os.WriteFile(dir+"/ssh", []byte("#!/bin/sh\n"+script+"\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
+	t.Setenv("HOME", dir)
 	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -59,10 +59,13 @@ func (m *Machine) StandIn(visit *wire.Visit) {
 }
 
 // FindReceipt implements bridge.Machine. It waits for the login node, since finding none may run the piece again.
+// It leaves logging in to the leader's scans, since this replica may cease to lead meanwhile.
 func (m *Machine) FindReceipt(blank *wire.Receipt) *wire.ShareState {
 	said, err := m.call(findReceiptMethod, m.Owner, blank)
-	for ; err != nil; said, err = m.call(findReceiptMethod, m.Owner, blank) {
-		time.Sleep(firstPause)
+	for err != nil && m.Link.ctx.Err() == nil {
+		if time.Sleep(firstPause); m.Link.connected() {
+			said, err = m.call(findReceiptMethod, m.Owner, blank)
+		}
 	}
 	if end := (&wire.ShareState{}); said.Yes && proto.Unmarshal(said.Message, end) == nil {
 		return end

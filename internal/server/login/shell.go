@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -47,17 +48,24 @@ type shell struct {
 }
 
 // shellCommand reads the account's profile, which is what finds Slurm at most centres.
-func shellCommand(login site.Login) []string {
-	shell := []string{"bash", "-l", "-s"}
+func shellCommand(ctx context.Context, login site.Login) *exec.Cmd {
 	if login.SSH == "" {
-		return shell
+		return exec.CommandContext(ctx, "bash", "-l", "-s")
 	}
-	// Nobody is there to answer a prompt. It joins a shared connection, but leaves starting one to its user.
-	words := []string{"ssh", "-T", "-a", "-x", "-oBatchMode=yes", "-oControlMaster=no", "-oClearAllForwardings=yes", "-oRemoteCommand=none", "-oConnectTimeout=20"}
+	// It joins a shared connection, but leaves starting one to its user.
+	cmd := sshCommand(ctx, login, "-T", "-a", "-x", "-oControlMaster=no", "-oClearAllForwardings=yes", "-oRemoteCommand=none", "-oConnectTimeout=20")
+	cmd.Args = append(cmd.Args, "bash", "-l", "-s")
+	return cmd
+}
+
+// sshCommand returns one for which nobody is there to answer a prompt.
+func sshCommand(ctx context.Context, login site.Login, options ...string) *exec.Cmd {
 	if login.SSHConfig != "" {
-		words = append(words, "-F", login.SSHConfig)
+		options = append(options, "-F", login.SSHConfig)
 	}
-	return append(append(words, "--", login.SSH), shell...)
+	cmd := exec.CommandContext(ctx, "ssh", append(options, "-oBatchMode=yes", "--", login.SSH)...)
+	cmd.Env, cmd.SysProcAttr = withAskpass(), &syscall.SysProcAttr{Setsid: true}
+	return cmd
 }
 
 func startShell(ctx context.Context, settings site.Slurm) (*shell, error) {
@@ -68,8 +76,7 @@ func startShell(ctx context.Context, settings site.Slurm) (*shell, error) {
 	ours, theirs := os.NewFile(uintptr(pair[0]), "login"), os.NewFile(uintptr(pair[1]), "login")
 	defer ours.Close()
 	defer theirs.Close()
-	words := shellCommand(settings.Login)
-	s := &shell{settings: settings, cmd: exec.CommandContext(ctx, words[0], words[1:]...), ended: make(chan struct{})}
+	s := &shell{settings: settings, cmd: shellCommand(ctx, settings.Login), ended: make(chan struct{})}
 	if s.Conn, err = net.FileConn(ours); err != nil {
 		return nil, err
 	}
@@ -95,11 +102,16 @@ func (s *shell) end() {
 func (s *shell) blame(err error) error {
 	s.end()
 	lines := strings.Split(strings.TrimSpace(string(s.complaint)), "\n")
-	if last := lines[len(lines)-1]; last != "" && s.cmd.ProcessState.ExitCode() > 0 && !errors.Is(err, errOtherMachine) {
+	if last := lines[len(lines)-1]; last != "" && (s.cmd.ProcessState.ExitCode() > 0 || s.wasRefused()) && !errors.Is(err, errOtherMachine) {
 		return errors.New(printable(last))
 	}
 	return err
 }
+
+// wasRefused reports whether a shell that has ended had reached a server which did not let it in.
+func (s *shell) wasRefused() bool { return refusal.Match(s.complaint) }
+
+var refusal = regexp.MustCompile(promptMark + `|Permission denied \(|Too many authentication failures`)
 
 func printable(text string) string {
 	return term.Escape(fmt.Sprintf("%.400s", strings.ToValidUTF8(strings.TrimSpace(text), "?")))
@@ -146,15 +158,22 @@ func readLine(in io.Reader) (string, error) {
 }
 
 // script is one command, so the shell has read all of it before any part reads what follows. Each build has a
-// folder of its own, since queued jobs name the one that submitted them.
+// folder of its own, since queued jobs name the one that submitted them. Nothing is run that another user could change.
 func (s *shell) script() (string, error) {
 	digest, err := ownDigest()
 	return fmt.Sprintf(`{
 folder=%s program=%s
-folder=${folder:-$HOME/.cache/tutti} own=$folder/%x/tutti
-if [ -z "$program" ] && [ ! -x "$own" ]; then
+folder=${folder:-$HOME/.cache/tutti} own=$folder/%.8x/tutti
+private() { [ -n "$(find -L "$1" -maxdepth 0 -uid "$UID" ! -perm /022 2>/dev/null)" ]; }
+whole() { [ -f "$1" ] && [ -x "$1" ] && private "$1" && [ "$(sha256sum <"$1")" = '%[3]x  -' ]; }
+take() {
+	[ -d "$1" ] || (umask 077; mkdir -p "$1/." && chmod 700 "$1") || exit 1
+	private "$1" || { echo "another user could change $1: give the site file a folder that only you own and may write" >&2; exit 1; }
+}
+take "$folder"
+if [ -z "$program" ] && take "${own%%/*}" && ! whole "$own"; then
 	echo; echo "%s$(uname -m)"
-	(umask 077; read -r size && mkdir -p "${own%%/*}" && head -c "$size" | gzip -d >"$own.$$" && chmod u+x "$own.$$" && mv "$own.$$" "$own") ||
+	(umask 077; read -r size && head -c "$size" | gzip -d >"$own.$$" && chmod 700 "$own.$$" && whole "$own.$$" && mv -fT "$own.$$" "$own") ||
 		{ rm -f "$own.$$"; exit 1; }
 fi
 exec "${program:-$own}" %s %s "$folder"
@@ -167,7 +186,7 @@ func quoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\
 var ownDigest = sync.OnceValues(func() ([]byte, error) {
 	hash := sha256.New()
 	err := copyProgram(hash)
-	return hash.Sum(nil)[:8], err
+	return hash.Sum(nil), err
 })
 
 func copyProgram(to io.Writer) error {
