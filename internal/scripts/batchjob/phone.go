@@ -23,6 +23,8 @@ import (
 const (
 	// answerTimeout is how long a replica may say nothing. A leader answers each call by the next.
 	answerTimeout = 3 * pilot.CallPeriod
+	// loginTimeout takes its place through a login node, which may be far from the replicas and share its link with copies.
+	loginTimeout = 8 * pilot.CallPeriod
 	// redialPause follows a round of all the replicas.
 	redialPause = 100 * time.Millisecond
 )
@@ -38,9 +40,13 @@ type phone struct {
 
 func newPhone(ticket *wire.PilotTicket) (*phone, error) {
 	config, err := pki.PilotTLS(ticket.Authority, int(ticket.Group))
+	timeout := answerTimeout
+	if ticket.AddressFile != "" {
+		timeout = loginTimeout
+	}
 	return &phone{
 		ticket: ticket, calls: make(chan *wire.PilotCall, 1),
-		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: answerTimeout}},
+		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: timeout}},
 	}, err
 }
 
@@ -89,7 +95,7 @@ func (p *phone) talk(conn net.Conn, passOn bool, obey func(*wire.PilotOrders)) e
 	go func() {
 		defer close(hungUp)
 		defer conn.Close()
-		for reader := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(answerTimeout)) == nil; {
+		for reader := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(p.dialer.NetDialer.Timeout)) == nil; {
 			orders := &wire.PilotOrders{}
 			if err := protodelim.UnmarshalFrom(reader, orders); err != nil {
 				hungUp <- err

@@ -45,6 +45,7 @@ func Main(args []string) error {
 // A server is the login node's end of a [Link].
 type server struct {
 	session *yamux.Session
+	pacer   *pacer
 	slurm   *slurmcli.Client
 	host    *watchdog.Host
 	account slurmcli.Account
@@ -61,13 +62,14 @@ func serve(dir string) error {
 	go step.Splice(os.Stdout, os.Stdin, inside)
 	s := &server{}
 	s.session, _ = yamux.Server(conn, sessionConfig(), nil) // The configuration is sound.
+	s.pacer = newPacer(s.session)
 	for first := true; ; first = false {
 		stream, err := s.session.AcceptStream()
 		if err != nil {
 			return nil //nolint:nilerr // That is how it ends.
 		}
 		if !first {
-			go reply(stream, s.answer)
+			go reply(s.pacer.pace(stream), s.answer)
 			continue
 		}
 		reply(stream, func(r request) answer {
@@ -200,7 +202,7 @@ func (s *server) dial(ctx context.Context, replica int) (net.Conn, error) {
 		return nil, err
 	}
 	_, _ = stream.Write([]byte{byte(replica)}) // Reading fails too.
-	return stream, nil
+	return s.pacer.pace(stream), nil
 }
 
 // publish writes the addresses on a line. The next line is new each time, and shows a reaper that the bridge is connected.
