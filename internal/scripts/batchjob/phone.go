@@ -30,7 +30,7 @@ const (
 )
 
 // A phone keeps a connection to whichever replica leads the bridge. The others hang up, unless the phone
-// has found one out of reach. That may be the leader, so it then asks them to pass its calls on.
+// has found one out of reach, or all have hung up. The leader may then be that one, or be newer than the ticket, so it asks them to pass its calls on.
 type phone struct {
 	ticket *wire.PilotTicket
 	dialer tls.Dialer
@@ -76,16 +76,21 @@ func (p *phone) dropCall() {
 
 // run never returns. It asks for a fresh call on each connection, since an old one has an old clock.
 func (p *phone) run(recall func(), obey func(*wire.PilotOrders)) {
-	for unreached := make([]bool, len(p.ticket.Addresses)); ; time.Sleep(redialPause) {
+	for unreached, unanswered := make([]bool, len(p.ticket.Addresses)), false; ; time.Sleep(redialPause) {
+		answered := false
 		for i := range unreached {
 			conn, err := p.dial(context.Background(), i)
 			if err == nil {
 				p.dropCall()
 				recall()
-				err = p.talk(conn, slices.Contains(unreached, true), obey)
+				err = p.talk(conn, unanswered || slices.Contains(unreached, true), func(orders *wire.PilotOrders) {
+					answered, unanswered = true, false
+					obey(orders)
+				})
 			}
 			unreached[i] = !errors.Is(err, io.EOF)
 		}
+		unanswered = !answered
 	}
 }
 
