@@ -34,8 +34,8 @@ type Link struct {
 	ctx    context.Context
 	bridge Bridge
 	log    *slog.Logger
-	// pause is the next to follow a failure. Only the latest connection's goroutine uses it.
-	pause time.Duration
+	// pause is the next to follow a failure, and afterRefusal the last since a login that worked. Only the latest connection's goroutine uses them.
+	pause, afterRefusal time.Duration
 
 	mu sync.Mutex
 	// latest is the connection that is up, is being made, or has last failed. It is nil if the next use is to make one.
@@ -89,11 +89,12 @@ func (l *Link) follow(c *connection) {
 
 // rest follows a failure. A long one ends as soon as the user opens a shared connection, which costs no login to look for.
 func (l *Link) rest(refused bool) {
-	pause, shared := min(l.pause, longestPause), func() bool { return refused && sshCommand(l.ctx, l.bridge.Settings.Login, "-O", "check").Run() == nil }
-	if refused {
-		pause = l.pause
+	pause := l.pause
+	if l.pause = min(2*l.pause, longestPause); refused {
+		l.afterRefusal = min(max(firstPause, 2*l.afterRefusal), refusedPause)
+		pause = max(pause, l.afterRefusal)
 	}
-	l.pause = min(2*pause, refusedPause)
+	shared := func() bool { return refused && sshCommand(l.ctx, l.bridge.Settings.Login, "-O", "check").Run() == nil }
 	for until, was := time.Now().Add(pause), shared(); time.Now().Before(until) && l.ctx.Err() == nil && (was || !shared()); {
 		time.Sleep(min(firstPause, time.Until(until)))
 	}
@@ -128,6 +129,7 @@ func (l *Link) use(c *connection) {
 	if close(c.made); err != nil {
 		return
 	}
+	l.afterRefusal = 0
 	l.log.Info("connected to the login node", "account", c.account.Name)
 	for {
 		stream, err := c.session.AcceptStream()
