@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scripts/watchdog"
@@ -22,17 +23,28 @@ var stepAndSrun = regexp.MustCompile(`StepId=\d+\.(\d+) .* SrunHost:Pid=\S*:(\d+
 
 func (s *guardedScripts) terminateStepsBefore(stopped core.Time) {
 	s.guards.terminateBefore(stopped)
+	patience := max(slowAnswer, s.guards.grace)
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), slowAnswer)
-		defer cancel()
-		steps, _ := query(ctx, s.ticket.Commands, "scontrol", "--oneliner", "show", "step", os.Getenv("SLURM_JOB_ID")) // Those that run have had it.
-		for _, match := range stepAndSrun.FindAllStringSubmatch(string(steps), -1) {
+		for _, match := range stepAndSrun.FindAllStringSubmatch(listSteps(s.ticket.Commands, patience), -1) {
 			step, _ := strconv.ParseInt(match[1], 10, 64) // Both are digits.
 			if srun, _ := strconv.Atoi(match[2]); watchdog.BeganBefore(srun, stopped) {
 				s.post(func() { s.guards.order(earlierWord, step) })
 			}
 		}
 	}()
+}
+
+// listSteps asks Slurm for the job's until it answers, or until a signal would be of no more use.
+func listSteps(commands string, patience time.Duration) string {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	for pause := guardNap; ; pause = min(2*pause, slowAnswer) {
+		steps, err := query(ctx, commands, "scontrol", "--oneliner", "show", "step", os.Getenv("SLURM_JOB_ID"))
+		if err == nil || ctx.Err() != nil {
+			return string(steps)
+		}
+		time.Sleep(pause)
+	}
 }
 
 // lateSteps is a guard's side of that. It says of each step whether it has had the latest SIGTERM.
