@@ -65,8 +65,6 @@ func (p *piece) note() {
 		p.row.Incarnation, status.Port = p.latest.Incarnation, share.GetPort()
 	case h.row.Phase == going && status.Ended == 0, status.Unheard != "":
 		// Each can change only so often, whatever the pilot says.
-		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
-		status.Files = jobspec.FirstFiles(status.Files, share.GetFiles())
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
 		p.noteStart(share, p.offset)
 		p.noteReadiness(share, p.offset)
@@ -81,7 +79,9 @@ func (p *piece) note() {
 
 // noteStart and noteEnd take a share whose times are ahead of site time by an offset.
 func (p *piece) noteStart(share *wire.ShareState, offset time.Duration) {
-	if status := p.row.Status; share.GetRan() && status.Started == 0 {
+	status := p.row.Status
+	status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
+	if status.Files = jobspec.FirstFiles(status.Files, share.GetFiles()); share.GetRan() && status.Started == 0 {
 		status.Started = p.siteTime(share.Started, offset)
 	}
 }

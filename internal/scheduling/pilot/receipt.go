@@ -74,6 +74,7 @@ func (p *Pilot) advanceReceipt() (next core.Time) {
 		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens), Stopped: max(0, end.Stopped-opens), Killed: end.Killed,
 		HeldUp: end.HeldUp, WholePieces: end.WholePieces, CutFrom: end.CutFrom, Wish: end.Wish,
 		Ready: end.Ready, ReadyAt: max(0, end.ReadyAt-opens), Begun: end.Begun, BegunAt: max(0, end.BegunAt-opens),
+		Output: end.Output, Error: end.Error, Files: end.Files,
 	}})
 	return core.Never
 }

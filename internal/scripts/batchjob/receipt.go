@@ -19,6 +19,9 @@ import (
 	"tutti/internal/scripts/watchdog"
 )
 
+// longestComment is the most that Slurm takes.
+const longestComment = 1024
+
 // command returns one of Slurm's, without the job's own variables, which would change what it does.
 func command(ctx context.Context, commands, name string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, filepath.Join(commands, name), args...)
@@ -72,6 +75,11 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 	}
 	receipt.Job, _ = strconv.ParseUint(os.Getenv("SLURM_JOB_ID"), 10, 64) // Without it, the reaper goes by the name.
 	text, err := protojson.Marshal(receipt)
+	if len(text) > longestComment {
+		brief := proto.CloneOf(receipt)
+		brief.Share.Output, brief.Share.Error, brief.Share.Files = "", "", nil
+		text, err = protojson.Marshal(brief)
+	}
 	if err != nil {
 		return pilot.Refused
 	}
