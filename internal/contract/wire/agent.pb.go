@@ -1860,6 +1860,8 @@ type Setting struct {
 	NodeGpus []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
 	// BatchEnv is set by a pilot. It has what Slurm told its job, which the script is told too.
 	BatchEnv []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
+	// LoginEnv is set by a pilot that has run its owner's profile before the start. It has the variables which that gave.
+	LoginEnv [][]byte `protobuf:"bytes,21,rep,name=login_env,json=loginEnv,proto3" json:"login_env,omitempty"`
 	// Slices is set if the share's nodes are slices of a machine. It must then be confined to them.
 	Slices *Slices `protobuf:"bytes,570,opt,name=slices,proto3" json:"slices,omitempty"`
 	// WithSlices says that those of the nodes which are named like slices are so.
@@ -1966,6 +1968,13 @@ func (x *Setting) GetNodeGpus() []int32 {
 func (x *Setting) GetBatchEnv() []string {
 	if x != nil {
 		return x.BatchEnv
+	}
+	return nil
+}
+
+func (x *Setting) GetLoginEnv() [][]byte {
+	if x != nil {
+		return x.LoginEnv
 	}
 	return nil
 }
@@ -4270,7 +4279,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	" \x01(\v2\x16.tutti.wire.StartedKeyR\x03key\"1\n" +
 	"\tLastOrder\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xec\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\x89\x03\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -4281,7 +4290,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03dir\x18\a \x01(\tR\x03dir\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
-	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\x12+\n" +
+	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\x12\x1b\n" +
+	"\tlogin_env\x18\x15 \x03(\fR\bloginEnv\x12+\n" +
 	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\x12 \n" +
 	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
 	"withSlices\x12\x15\n" +

@@ -45,7 +45,9 @@ type PilotTicket struct {
 	// Account, if it is set, is the owner's name on this cluster.
 	Account string `protobuf:"bytes,31,opt,name=account,proto3" json:"account,omitempty"`
 	// Keeper is the account that has the bridge's pulse, if that is not root.
-	Keeper        string `protobuf:"bytes,32,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Keeper string `protobuf:"bytes,32,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// TakesProfile is set if its script may need its owner's login environment.
+	TakesProfile  bool `protobuf:"varint,33,opt,name=takes_profile,json=takesProfile,proto3" json:"takes_profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *PilotTicket) GetKeeper() string {
 		return x.Keeper
 	}
 	return ""
+}
+
+func (x *PilotTicket) GetTakesProfile() bool {
+	if x != nil {
+		return x.TakesProfile
+	}
+	return false
 }
 
 // PilotCall is a pilot's state.
@@ -746,7 +755,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe2\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x87\x03\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -762,7 +771,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	" \x01(\x05R\x04gpus\x12!\n" +
 	"\faddress_file\x18\x1e \x01(\tR\vaddressFile\x12\x18\n" +
 	"\aaccount\x18\x1f \x01(\tR\aaccount\x12\x16\n" +
-	"\x06keeper\x18  \x01(\tR\x06keeper\"\x93\x05\n" +
+	"\x06keeper\x18  \x01(\tR\x06keeper\x12#\n" +
+	"\rtakes_profile\x18! \x01(\bR\ftakesProfile\"\x93\x05\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

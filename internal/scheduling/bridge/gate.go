@@ -191,7 +191,10 @@ func (b *book) newToken() string { return fmt.Sprintf("%016x%016x", b.env.Random
 // ticket has a pilot be ready for a script, unless it is known to have none.
 func (p *piece) ticket() *wire.PilotTicket {
 	h := p.hold
-	return &wire.PilotTicket{Token: p.row.Token, Job: workflowOf(h.row.Part), HasScript: h.queued() || jobspec.RunsScript(p.task()), NodeTimeout: int64(h.nodeTimeout())}
+	return &wire.PilotTicket{
+		Token: p.row.Token, Job: workflowOf(h.row.Part), NodeTimeout: int64(h.nodeTimeout()), HasScript: h.queued() || jobspec.RunsScript(p.task()),
+		TakesProfile: h.queued() || p.task().Script.GetLogin() || p.task().Script.GetGuest(),
+	}
 }
 
 func (b *book) Go(m *wire.Go) {

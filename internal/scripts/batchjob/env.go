@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/watchdog"
 )
 
 // batchEnv returns what Slurm told the pilot, less what is only about the pilot itself.
@@ -17,7 +18,7 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		name, _, _ := strings.Cut(entry, "=")
 		// Slurm gives this to a job that has none. Any other is from the site's prolog, which overrides the job's.
 		if entry == "TMPDIR=/tmp" {
-			return jobenv.Value(script.Env, name) != ""
+			return jobenv.Value(script.Env, name) != "" || (script.Login || script.Guest) && jobenv.Value(watchdog.LoginEnvOf(order), name) != ""
 		}
 		return slices.Contains([]string{"PATH", "PWD", "OLDPWD", "SHLVL", "_", "SLURM_SUBMIT_DIR", "SLURM_SUBMIT_HOST", "SLURM_JOB_NAME"}, name)
 	})

@@ -26,7 +26,9 @@ type flight struct {
 	phone    *phone
 	ticket   *wire.PilotTicket
 	scripts  *guardedScripts // nil if the piece has no script
-	dir      string
+	// profile is the owner's, once that has been run.
+	profile *watchdog.Profile
+	dir     string
 	// shell is the process of the batch script.
 	shell int
 	// deafUntil is when a SIGTERM next counts. One can come twice, from Slurm and from the batch script.
@@ -58,6 +60,7 @@ func fly(dir string) (int, error) {
 	if err != nil {
 		return pilot.ExitLost, fmt.Errorf("the ticket is damaged: %w", err)
 	}
+	forgetLent()
 	if os.Getenv(reservationName) == "" {
 		_ = os.Setenv(pilotName, ticket.Name) // The name has no NUL.
 	}
@@ -79,6 +82,9 @@ func fly(dir string) (int, error) {
 	}
 	if err != nil {
 		f.pilot.Fail(err.Error())
+	}
+	if ticket.TakesProfile {
+		go f.takeProfile()
 	}
 	go f.phone.run(
 		func() { f.post(f.pilot.Recall) },
@@ -102,6 +108,8 @@ func (f *flight) obey(orders *wire.PilotOrders) {
 	if f.ticket.Account != "" {
 		takeOver(orders, f.ticket.Account)
 	}
+	giveProfile(orders.Start, f.profile)
+	giveProfile(orders.Stage, f.profile)
 	if f.pilot.Obey(orders); orders.Dismissed {
 		f.stopDelivering()
 	}
@@ -214,7 +222,7 @@ func (f *flight) Findings() *wire.Findings {
 
 // Ready lets the guards' lease run out once the pilot has given its gate up, though it may stay to leave a receipt. That ends any stage-in.
 func (f *flight) Ready() bool {
-	return f.scripts == nil || f.scripts.order != nil || !f.ended && f.scripts.guards.stayReady()
+	return f.scripts == nil || f.scripts.order != nil || !f.ended && f.scripts.guards.stayReady() && (f.profile != nil || !f.ticket.TakesProfile)
 }
 
 func (f *flight) Missing() (string, core.Time) {

@@ -1,23 +1,17 @@
 package watchdog
 
 import (
-	"cmp"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"os/user"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/scripts/jobenv"
-	"tutti/internal/scripts/step"
 )
 
 // findInterpreter returns the words that run a script, if this process may run them.
@@ -94,31 +88,6 @@ func prepareScript(spec *rows.WatchdogSpec, owner *user.User, dir, file string) 
 
 // warn writes to the script's standard error.
 func warn(err error) { fmt.Fprintln(os.Stderr, "tutti: warning:", err) }
-
-// loginEnvironment returns the variables of the owner's login shell. If that fails, the
-// script runs without them, as it would after a broken profile.
-func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
-	shell := "/bin/sh"
-	if fields := passwdEntry(owner.Username); fields != nil {
-		shell = cmp.Or(strings.TrimSpace(fields[6]), shell)
-	}
-	// A profile may print anything before the mark. The dash makes a login shell of any kind.
-	cmd := &exec.Cmd{
-		Path: shell, Args: []string{"-" + filepath.Base(shell), "-c", "/bin/echo $" + step.MarkName + "; /usr/bin/env -0"},
-		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(spec)),
-		// A profile may leave a daemon with the pipe open.
-		WaitDelay: 100 * time.Millisecond,
-	}
-	output, err := cmd.Output()
-	_, entries, found := strings.Cut(string(output), filepath.Base(spec.Scratch)+"\n")
-	if !found {
-		warn(fmt.Errorf("the login shell %s gave no environment: %w", shell, cmp.Or(err, os.ErrNotExist)))
-	}
-	return slices.DeleteFunc(strings.Split(entries, "\x00"), func(entry string) bool {
-		name, _, ok := strings.Cut(entry, "=")
-		return !ok || slices.Contains([]string{"_", "OLDPWD", "SHLVL"}, name)
-	})
-}
 
 // resetSignals sees to it that the next program that this thread runs neither ignores nor
 // blocks any signal, however the agent was started. One that is caught is reset by exec,

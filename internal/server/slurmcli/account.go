@@ -37,6 +37,8 @@ type Account struct {
 	UID  int
 	// Commands, Program and AddressFile are the paths that a pilot needs.
 	Commands, Program, AddressFile string
+	// Partition is the one that its profile chooses, or "".
+	Partition string
 }
 
 // UseLogin has a new client work through a login node, for one of Tutti's users.
@@ -116,7 +118,7 @@ func ForLoginNode(settings site.Slurm, prefix string) (*Client, error) {
 			return nil, errors.New("Slurm's commands are not on the account's PATH: give their folder as commands in the site file") //nolint:staticcheck // It is a name.
 		}
 	}
-	c := &Client{Slurm: settings, prefix: prefix}
+	c := &Client{Slurm: settings, prefix: prefix, profile: profileVariables()}
 	return c, asError(c.lacksFiles("scontrol", "squeue", "sinfo", "sbatch", "scancel", "srun"))
 }
 

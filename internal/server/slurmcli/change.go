@@ -186,8 +186,8 @@ func slurmList(list string) string {
 // sbatch returns the command that submits a job which does nothing.
 func (c *Client) sbatch(label string, args ...string) Command {
 	args = append(args, "--parsable", "--job-name="+c.prefix+label, "--no-requeue", "--chdir=/", "--output=/dev/null")
-	if c.Partition != "" {
-		args = append(args, "--partition="+c.Partition)
+	if partition := c.ownPartition(); partition != "" {
+		args = append(args, "--partition="+partition)
 	}
 	return Command{Name: "sbatch", Args: args, Input: batchjob.EmptyScript, owner: c.keeper()}
 }

@@ -148,13 +148,13 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	all := readSettings(settings)
 	var partition record
 	var names []string
-	nodes := record{}
+	nodes, wanted := record{}, c.ownPartition()
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
 		if nodes[r["PartitionName"]] = r["Nodes"]; isPublic(all, r) {
 			names = append(names, r["PartitionName"])
 		}
-		if r["PartitionName"] == c.Partition || c.Partition == "" && r["Default"] == "YES" {
+		if r["PartitionName"] == wanted || wanted == "" && r["Default"] == "YES" {
 			partition = r
 		}
 	}
@@ -205,8 +205,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	}
 	known := cmp.Or(strings.Join(names, ", "), "those that sinfo shows")
 	lacks(all.number("SLURM_VERSION") < 22, "its Slurm is version %s, and a bridge needs 22.05 or later", all["SLURM_VERSION"])
-	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, known)
-	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", known)
+	lacks(partition == nil && wanted != "", "Slurm has no partition %q, only %s", wanted, known)
+	lacks(partition == nil && wanted == "", "Slurm has no default partition: give the site file one of %s", known)
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
 	lacks(c.Reserves() && (partition["ExclusiveTopo"] == "YES" || partition["Exclusive"] == "TOPO"),
 		"Slurm's partition %s gives each job a whole block or switch (ExclusiveTopo), and a bridge reserves only nodes: give it a partition without that", read.partition)

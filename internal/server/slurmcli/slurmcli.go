@@ -51,6 +51,8 @@ type Client struct {
 	// login is nil unless the bridge has only a plain account, which is owner's.
 	login Login
 	owner string
+	// profile is set on the login node itself. It has the variables for its commands.
+	profile []string
 	// operator is the bridge's own account, if it has an Operator's rights.
 	operator string
 	// refusesRoot is set once Slurm has refused a job of root's.
@@ -151,14 +153,7 @@ func (c *Client) Run(cmd Command) Result {
 	ctx, cancel := context.WithTimeout(context.Background(), cmd.Timeout)
 	defer cancel()
 	process := exec.CommandContext(ctx, filepath.Join(c.Commands, cmd.Name), cmd.Args...)
-	// Variables such as SQUEUE_STATES would change the answers, and a job inherits sbatch's.
-	process.Env = []string{"PATH=/usr/local/bin:/usr/bin:/bin"}
-	if c.Conf != "" {
-		process.Env = append(process.Env, "SLURM_CONF="+c.Conf)
-	}
-	if cmd.Name != "sbatch" {
-		process.Env = append(process.Env, "TZ=UTC", "SLURM_TIME_FORMAT=%s")
-	}
+	process.Env = c.environment(cmd.Name)
 	complaint := complaint{giveUp: cancel}
 	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.Input), &complaint, time.Second
 	if process.SysProcAttr = (&syscall.SysProcAttr{Credential: cmd.as}); cmd.needsSudo() {
