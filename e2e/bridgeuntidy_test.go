@@ -84,7 +84,7 @@ while [ ! -e enough ]; do sleep 0.1; done`
 	s.touchAtHome(birch, "enough")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.finish(other, tuttiv1.State_STATE_COMPLETED)
-	if runs := s.atHome(ash, "runs"); strings.Contains(runs, "\n") {
+	if runs := s.atHome(ash, "runs") + s.atHome(birch, "runs"); strings.Contains(runs, "\n") {
 		t.Errorf("it ran at %q", runs)
 	}
 }

@@ -3,6 +3,8 @@ package slurmcli
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"tutti/internal/scheduling/bridge"
@@ -60,11 +62,11 @@ func (c *Client) nameOf(number string) string {
 }
 
 // byNumbers returns the known jobs with their owners' numbers in place of names. A user who cannot be looked up owns
-// whichever job has the number and the submit time of one of theirs.
+// whichever job has the number and the submit time of the oldest of theirs.
 func (c *Client) byNumbers(known map[bridge.JobID]string, jobs []record) map[bridge.JobID]string {
 	numbered := make(map[bridge.JobID]string, len(known))
-	for id, label := range known {
-		number := c.numberOf(id.User)
+	for _, id := range slices.SortedFunc(maps.Keys(known), func(a, b bridge.JobID) int { return cmp.Compare(a.Number, b.Number) }) {
+		label, number := known[id], c.numberOf(id.User)
 		for i := 0; number == "" && i < len(jobs); i++ {
 			if listed := jobs[i].jobID(); listed.Number == id.Number && listed.Submitted == id.Submitted {
 				number = listed.User
