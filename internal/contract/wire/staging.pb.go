@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Origin says how a result came to be in the piece's folder.
+type CopyFrame_Origin int32
+
+const (
+	// It has been made or changed since the job's inputs were copied.
+	CopyFrame_ORIGIN_UNSPECIFIED CopyFrame_Origin = 0
+	// It was there before, and has never been home.
+	CopyFrame_ORIGIN_EARLIER CopyFrame_Origin = 1
+	// It has been home as it is.
+	CopyFrame_ORIGIN_COPIED CopyFrame_Origin = 2
+)
+
+// Enum value maps for CopyFrame_Origin.
+var (
+	CopyFrame_Origin_name = map[int32]string{
+		0: "ORIGIN_UNSPECIFIED",
+		1: "ORIGIN_EARLIER",
+		2: "ORIGIN_COPIED",
+	}
+	CopyFrame_Origin_value = map[string]int32{
+		"ORIGIN_UNSPECIFIED": 0,
+		"ORIGIN_EARLIER":     1,
+		"ORIGIN_COPIED":      2,
+	}
+)
+
+func (x CopyFrame_Origin) Enum() *CopyFrame_Origin {
+	p := new(CopyFrame_Origin)
+	*p = x
+	return p
+}
+
+func (x CopyFrame_Origin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CopyFrame_Origin) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_staging_proto_enumTypes[0].Descriptor()
+}
+
+func (CopyFrame_Origin) Type() protoreflect.EnumType {
+	return &file_tutti_wire_staging_proto_enumTypes[0]
+}
+
+func (x CopyFrame_Origin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CopyFrame_Origin.Descriptor instead.
+func (CopyFrame_Origin) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // CopyOrder begins one end of a transfer, or lets it go on.
 type CopyOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -29,7 +82,7 @@ type CopyOrder struct {
 	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Id is the same for every try at one transfer. It names the partial files, so that a later try finds them.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Home marks the end that sees the folder of submission. Only that one reports.
+	// Home marks the end that sees the folder of submission. Only that one reports progress.
 	Home  bool `protobuf:"varint,3,opt,name=home,proto3" json:"home,omitempty"`
 	Sends bool `protobuf:"varint,4,opt,name=sends,proto3" json:"sends,omitempty"`
 	// Results marks a stage_out.
@@ -219,8 +272,6 @@ type CopyReport struct {
 	// Finished is set once the transfer is over. It has failed if there is a trouble.
 	Finished bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
 	Trouble  string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// LeftOut describes what was not copied, although the rest was.
-	LeftOut string `protobuf:"bytes,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Connected is set while the two ends hear each other.
 	Connected bool `protobuf:"varint,7,opt,name=connected,proto3" json:"connected,omitempty"`
 	// Changed names a file that changed while it was read. Another try may succeed.
@@ -230,7 +281,13 @@ type CopyReport struct {
 	// Missing is set if the only trouble is that some named results do not exist.
 	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
 	// Steps counts what both ends have listed and hashed in this try. It grows while they work and no bytes cross.
-	Steps         int64 `protobuf:"varint,11,opt,name=steps,proto3" json:"steps,omitempty"`
+	Steps int64 `protobuf:"varint,11,opt,name=steps,proto3" json:"steps,omitempty"`
+	// Far marks the answer of the end that is not home. It says only that a machine has the order, or cannot carry it out.
+	Far bool `protobuf:"varint,12,opt,name=far,proto3" json:"far,omitempty"`
+	// Local is set if the trouble may be one machine's alone.
+	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
+	// Folder is the real name of the one that inputs have gone to.
+	Folder        string `protobuf:"bytes,14,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,13 +357,6 @@ func (x *CopyReport) GetTrouble() string {
 	return ""
 }
 
-func (x *CopyReport) GetLeftOut() string {
-	if x != nil {
-		return x.LeftOut
-	}
-	return ""
-}
-
 func (x *CopyReport) GetConnected() bool {
 	if x != nil {
 		return x.Connected
@@ -342,20 +392,44 @@ func (x *CopyReport) GetSteps() int64 {
 	return 0
 }
 
+func (x *CopyReport) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
+}
+
+func (x *CopyReport) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+func (x *CopyReport) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 // CopyFrame is what the two ends say to each other. An empty one shows that its sender is alive.
 type CopyFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hello is the first word on each connection. One process says the same on all of its own.
 	Hello   string             `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Entries []*CopyFrame_Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Listed follows the last entries, with what the sender knows of the whole.
-	Listed *CopyReport       `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`
+	// Listed follows the last entries.
+	Listed bool              `protobuf:"varint,8,opt,name=listed,proto3" json:"listed,omitempty"`
 	Wants  []*CopyFrame_Want `protobuf:"bytes,4,rep,name=wants,proto3" json:"wants,omitempty"`
 	Block  *CopyFrame_Block  `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
 	// Report is the receiver's progress, or either end's last word.
-	Report *CopyReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
-	// Roll asks the sender whether it is still at this try, and is its answer.
-	Roll          bool `protobuf:"varint,7,opt,name=roll,proto3" json:"roll,omitempty"`
+	Report *CopyReport       `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Places *CopyFrame_Places `protobuf:"bytes,9,opt,name=places,proto3" json:"places,omitempty"`
+	Probe  *CopyFrame_Probe  `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
+	Roll   *CopyFrame_Roll   `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
+	// Seen comes before listed. It has the home's part of the job's rows.Baseline.
+	Seen          []uint64 `protobuf:"fixed64,12,rep,packed,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,11 +478,11 @@ func (x *CopyFrame) GetEntries() []*CopyFrame_Entry {
 	return nil
 }
 
-func (x *CopyFrame) GetListed() *CopyReport {
+func (x *CopyFrame) GetListed() bool {
 	if x != nil {
 		return x.Listed
 	}
-	return nil
+	return false
 }
 
 func (x *CopyFrame) GetWants() []*CopyFrame_Want {
@@ -432,11 +506,32 @@ func (x *CopyFrame) GetReport() *CopyReport {
 	return nil
 }
 
-func (x *CopyFrame) GetRoll() bool {
+func (x *CopyFrame) GetPlaces() *CopyFrame_Places {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *CopyFrame) GetProbe() *CopyFrame_Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *CopyFrame) GetRoll() *CopyFrame_Roll {
 	if x != nil {
 		return x.Roll
 	}
-	return false
+	return nil
+}
+
+func (x *CopyFrame) GetSeen() []uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 // Entry is a file, a folder or a link. Its name is below the path with that index, and empty for that path itself.
@@ -449,9 +544,12 @@ type CopyFrame_Entry struct {
 	Size     int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Modified int64  `protobuf:"varint,5,opt,name=modified,proto3" json:"modified,omitempty"`
 	// Inode and changed tell one version of a file from all others.
-	Inode         uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
-	Changed       int64  `protobuf:"varint,7,opt,name=changed,proto3" json:"changed,omitempty"`
-	Target        []byte `protobuf:"bytes,8,opt,name=target,proto3" json:"target,omitempty"`
+	Inode   uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
+	Changed int64  `protobuf:"varint,7,opt,name=changed,proto3" json:"changed,omitempty"`
+	Target  []byte `protobuf:"bytes,8,opt,name=target,proto3" json:"target,omitempty"`
+	// The rest is for results. Crossed has the sums of the versions that the piece's folder last shared with home.
+	Origin        CopyFrame_Origin `protobuf:"varint,9,opt,name=origin,proto3,enum=tutti.wire.CopyFrame_Origin" json:"origin,omitempty"`
+	Crossed       [][]byte         `protobuf:"bytes,10,rep,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +640,207 @@ func (x *CopyFrame_Entry) GetTarget() []byte {
 	return nil
 }
 
+func (x *CopyFrame_Entry) GetOrigin() CopyFrame_Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return CopyFrame_ORIGIN_UNSPECIFIED
+}
+
+func (x *CopyFrame_Entry) GetCrossed() [][]byte {
+	if x != nil {
+		return x.Crossed
+	}
+	return nil
+}
+
+// Places is each end's first word. It has the inode of its folder, and then of each named path, or zero.
+type CopyFrame_Places struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Inodes []uint64               `protobuf:"varint,1,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	// Home is a digest of the folder of submission.
+	Home          uint64 `protobuf:"fixed64,2,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFrame_Places) Reset() {
+	*x = CopyFrame_Places{}
+	mi := &file_tutti_wire_staging_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFrame_Places) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFrame_Places) ProtoMessage() {}
+
+func (x *CopyFrame_Places) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_staging_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFrame_Places.ProtoReflect.Descriptor instead.
+func (*CopyFrame_Places) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 1}
+}
+
+func (x *CopyFrame_Places) GetInodes() []uint64 {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *CopyFrame_Places) GetHome() uint64 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+// Probe asks the sender in which of some places it sees a file that the receiver has just made, and is its answer.
+type CopyFrame_Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Places        []uint32               `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFrame_Probe) Reset() {
+	*x = CopyFrame_Probe{}
+	mi := &file_tutti_wire_staging_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFrame_Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFrame_Probe) ProtoMessage() {}
+
+func (x *CopyFrame_Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_staging_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFrame_Probe.ProtoReflect.Descriptor instead.
+func (*CopyFrame_Probe) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 2}
+}
+
+func (x *CopyFrame_Probe) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CopyFrame_Probe) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+// Roll names entries that are about to get their names. The sender's answer shows that it is still at this try,
+// and has those that are no longer as it listed them.
+type CopyFrame_Roll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*CopyFrame_Roll_Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Arrived says that they have their names already, on the disk.
+	Arrived bool `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// Last is set in the last, and complete if the receiver has written all that came. The answer has the sender's troubles.
+	Last          bool        `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Complete      bool        `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Troubles      *CopyReport `protobuf:"bytes,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFrame_Roll) Reset() {
+	*x = CopyFrame_Roll{}
+	mi := &file_tutti_wire_staging_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFrame_Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFrame_Roll) ProtoMessage() {}
+
+func (x *CopyFrame_Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_staging_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFrame_Roll.ProtoReflect.Descriptor instead.
+func (*CopyFrame_Roll) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 3}
+}
+
+func (x *CopyFrame_Roll) GetCalls() []*CopyFrame_Roll_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *CopyFrame_Roll) GetArrived() bool {
+	if x != nil {
+		return x.Arrived
+	}
+	return false
+}
+
+func (x *CopyFrame_Roll) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *CopyFrame_Roll) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *CopyFrame_Roll) GetTroubles() *CopyReport {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
 // Want asks for count blocks of an entry. If it has a hash, the one block need only be sent if its own differs.
 type CopyFrame_Want struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +854,7 @@ type CopyFrame_Want struct {
 
 func (x *CopyFrame_Want) Reset() {
 	*x = CopyFrame_Want{}
-	mi := &file_tutti_wire_staging_proto_msgTypes[4]
+	mi := &file_tutti_wire_staging_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +866,7 @@ func (x *CopyFrame_Want) String() string {
 func (*CopyFrame_Want) ProtoMessage() {}
 
 func (x *CopyFrame_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_staging_proto_msgTypes[4]
+	mi := &file_tutti_wire_staging_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +879,7 @@ func (x *CopyFrame_Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFrame_Want.ProtoReflect.Descriptor instead.
 func (*CopyFrame_Want) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 1}
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 4}
 }
 
 func (x *CopyFrame_Want) GetEntry() uint32 {
@@ -625,7 +924,7 @@ type CopyFrame_Block struct {
 
 func (x *CopyFrame_Block) Reset() {
 	*x = CopyFrame_Block{}
-	mi := &file_tutti_wire_staging_proto_msgTypes[5]
+	mi := &file_tutti_wire_staging_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +936,7 @@ func (x *CopyFrame_Block) String() string {
 func (*CopyFrame_Block) ProtoMessage() {}
 
 func (x *CopyFrame_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_staging_proto_msgTypes[5]
+	mi := &file_tutti_wire_staging_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +949,7 @@ func (x *CopyFrame_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFrame_Block.ProtoReflect.Descriptor instead.
 func (*CopyFrame_Block) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 2}
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 5}
 }
 
 func (x *CopyFrame_Block) GetEntry() uint32 {
@@ -688,6 +987,67 @@ func (x *CopyFrame_Block) GetChanged() bool {
 	return false
 }
 
+type CopyFrame_Roll_Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry uint32                 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Sum   []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// Beside is set if it gets another name.
+	Beside        bool `protobuf:"varint,3,opt,name=beside,proto3" json:"beside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFrame_Roll_Call) Reset() {
+	*x = CopyFrame_Roll_Call{}
+	mi := &file_tutti_wire_staging_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFrame_Roll_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFrame_Roll_Call) ProtoMessage() {}
+
+func (x *CopyFrame_Roll_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_staging_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFrame_Roll_Call.ProtoReflect.Descriptor instead.
+func (*CopyFrame_Roll_Call) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_staging_proto_rawDescGZIP(), []int{2, 3, 0}
+}
+
+func (x *CopyFrame_Roll_Call) GetEntry() uint32 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
+func (x *CopyFrame_Roll_Call) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *CopyFrame_Roll_Call) GetBeside() bool {
+	if x != nil {
+		return x.Beside
+	}
+	return false
+}
+
 var File_tutti_wire_staging_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_staging_proto_rawDesc = "" +
@@ -712,29 +1072,36 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05array\x18\x0e \x01(\x04R\x05array\x12\x18\n" +
 	"\aoutputs\x18\x0f \x03(\tR\aoutputs\x12\x14\n" +
 	"\x05fetch\x18\x10 \x01(\bR\x05fetch\x12\x14\n" +
-	"\x05moves\x18\x11 \x01(\rR\x05moves\"\x99\x02\n" +
+	"\x05moves\x18\x11 \x01(\rR\x05moves\"\xc4\x02\n" +
 	"\n" +
 	"CopyReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\x03R\x04done\x12\x1a\n" +
 	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x18\n" +
-	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x19\n" +
-	"\bleft_out\x18\x06 \x01(\tR\aleftOut\x12\x1c\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1c\n" +
 	"\tconnected\x18\a \x01(\bR\tconnected\x12\x18\n" +
 	"\achanged\x18\b \x01(\tR\achanged\x12\x12\n" +
 	"\x04note\x18\t \x01(\tR\x04note\x12\x18\n" +
 	"\amissing\x18\n" +
 	" \x01(\bR\amissing\x12\x14\n" +
-	"\x05steps\x18\v \x01(\x03R\x05steps\"\xc6\x05\n" +
+	"\x05steps\x18\v \x01(\x03R\x05steps\x12\x10\n" +
+	"\x03far\x18\f \x01(\bR\x03far\x12\x14\n" +
+	"\x05local\x18\r \x01(\bR\x05local\x12\x16\n" +
+	"\x06folder\x18\x0e \x01(\tR\x06folderJ\x04\b\x06\x10\a\"\xdd\n" +
+	"\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +
-	"\aentries\x18\x02 \x03(\v2\x1b.tutti.wire.CopyFrame.EntryR\aentries\x12.\n" +
-	"\x06listed\x18\x03 \x01(\v2\x16.tutti.wire.CopyReportR\x06listed\x120\n" +
+	"\aentries\x18\x02 \x03(\v2\x1b.tutti.wire.CopyFrame.EntryR\aentries\x12\x16\n" +
+	"\x06listed\x18\b \x01(\bR\x06listed\x120\n" +
 	"\x05wants\x18\x04 \x03(\v2\x1a.tutti.wire.CopyFrame.WantR\x05wants\x121\n" +
 	"\x05block\x18\x05 \x01(\v2\x1b.tutti.wire.CopyFrame.BlockR\x05block\x12.\n" +
-	"\x06report\x18\x06 \x01(\v2\x16.tutti.wire.CopyReportR\x06report\x12\x12\n" +
-	"\x04roll\x18\a \x01(\bR\x04roll\x1a\xbb\x01\n" +
+	"\x06report\x18\x06 \x01(\v2\x16.tutti.wire.CopyReportR\x06report\x124\n" +
+	"\x06places\x18\t \x01(\v2\x1c.tutti.wire.CopyFrame.PlacesR\x06places\x121\n" +
+	"\x05probe\x18\n" +
+	" \x01(\v2\x1b.tutti.wire.CopyFrame.ProbeR\x05probe\x12.\n" +
+	"\x04roll\x18\v \x01(\v2\x1a.tutti.wire.CopyFrame.RollR\x04roll\x12\x12\n" +
+	"\x04seen\x18\f \x03(\x06R\x04seen\x1a\x8b\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\rR\x04path\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -743,7 +1110,26 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\bmodified\x18\x05 \x01(\x03R\bmodified\x12\x14\n" +
 	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x18\n" +
 	"\achanged\x18\a \x01(\x03R\achanged\x12\x16\n" +
-	"\x06target\x18\b \x01(\fR\x06target\x1a\\\n" +
+	"\x06target\x18\b \x01(\fR\x06target\x124\n" +
+	"\x06origin\x18\t \x01(\x0e2\x1c.tutti.wire.CopyFrame.OriginR\x06origin\x12\x18\n" +
+	"\acrossed\x18\n" +
+	" \x03(\fR\acrossed\x1a4\n" +
+	"\x06Places\x12\x16\n" +
+	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\x06R\x04home\x1a3\n" +
+	"\x05Probe\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06places\x18\x02 \x03(\rR\x06places\x1a\x83\x02\n" +
+	"\x04Roll\x125\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1f.tutti.wire.CopyFrame.Roll.CallR\x05calls\x12\x18\n" +
+	"\aarrived\x18\x02 \x01(\bR\aarrived\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x122\n" +
+	"\btroubles\x18\x05 \x01(\v2\x16.tutti.wire.CopyReportR\btroubles\x1aF\n" +
+	"\x04Call\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\rR\x05entry\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum\x12\x16\n" +
+	"\x06beside\x18\x03 \x01(\bR\x06beside\x1a\\\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\rR\x05entry\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x03R\x05block\x12\x14\n" +
@@ -754,7 +1140,11 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04same\x18\x04 \x01(\bR\x04same\x12\x18\n" +
-	"\achanged\x18\x05 \x01(\bR\achangedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\achanged\x18\x05 \x01(\bR\achanged\"G\n" +
+	"\x06Origin\x12\x16\n" +
+	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eORIGIN_EARLIER\x10\x01\x12\x11\n" +
+	"\rORIGIN_COPIED\x10\x02J\x04\b\x03\x10\x04J\x04\b\a\x10\bB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_staging_proto_rawDescOnce sync.Once
@@ -768,28 +1158,39 @@ func file_tutti_wire_staging_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_staging_proto_rawDescData
 }
 
-var file_tutti_wire_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_wire_staging_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_wire_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_wire_staging_proto_goTypes = []any{
-	(*CopyOrder)(nil),       // 0: tutti.wire.CopyOrder
-	(*CopyReport)(nil),      // 1: tutti.wire.CopyReport
-	(*CopyFrame)(nil),       // 2: tutti.wire.CopyFrame
-	(*CopyFrame_Entry)(nil), // 3: tutti.wire.CopyFrame.Entry
-	(*CopyFrame_Want)(nil),  // 4: tutti.wire.CopyFrame.Want
-	(*CopyFrame_Block)(nil), // 5: tutti.wire.CopyFrame.Block
-	(*tuttiv1.Script)(nil),  // 6: tutti.v1.Script
+	(CopyFrame_Origin)(0),       // 0: tutti.wire.CopyFrame.Origin
+	(*CopyOrder)(nil),           // 1: tutti.wire.CopyOrder
+	(*CopyReport)(nil),          // 2: tutti.wire.CopyReport
+	(*CopyFrame)(nil),           // 3: tutti.wire.CopyFrame
+	(*CopyFrame_Entry)(nil),     // 4: tutti.wire.CopyFrame.Entry
+	(*CopyFrame_Places)(nil),    // 5: tutti.wire.CopyFrame.Places
+	(*CopyFrame_Probe)(nil),     // 6: tutti.wire.CopyFrame.Probe
+	(*CopyFrame_Roll)(nil),      // 7: tutti.wire.CopyFrame.Roll
+	(*CopyFrame_Want)(nil),      // 8: tutti.wire.CopyFrame.Want
+	(*CopyFrame_Block)(nil),     // 9: tutti.wire.CopyFrame.Block
+	(*CopyFrame_Roll_Call)(nil), // 10: tutti.wire.CopyFrame.Roll.Call
+	(*tuttiv1.Script)(nil),      // 11: tutti.v1.Script
 }
 var file_tutti_wire_staging_proto_depIdxs = []int32{
-	6, // 0: tutti.wire.CopyOrder.script:type_name -> tutti.v1.Script
-	3, // 1: tutti.wire.CopyFrame.entries:type_name -> tutti.wire.CopyFrame.Entry
-	1, // 2: tutti.wire.CopyFrame.listed:type_name -> tutti.wire.CopyReport
-	4, // 3: tutti.wire.CopyFrame.wants:type_name -> tutti.wire.CopyFrame.Want
-	5, // 4: tutti.wire.CopyFrame.block:type_name -> tutti.wire.CopyFrame.Block
-	1, // 5: tutti.wire.CopyFrame.report:type_name -> tutti.wire.CopyReport
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	11, // 0: tutti.wire.CopyOrder.script:type_name -> tutti.v1.Script
+	4,  // 1: tutti.wire.CopyFrame.entries:type_name -> tutti.wire.CopyFrame.Entry
+	8,  // 2: tutti.wire.CopyFrame.wants:type_name -> tutti.wire.CopyFrame.Want
+	9,  // 3: tutti.wire.CopyFrame.block:type_name -> tutti.wire.CopyFrame.Block
+	2,  // 4: tutti.wire.CopyFrame.report:type_name -> tutti.wire.CopyReport
+	5,  // 5: tutti.wire.CopyFrame.places:type_name -> tutti.wire.CopyFrame.Places
+	6,  // 6: tutti.wire.CopyFrame.probe:type_name -> tutti.wire.CopyFrame.Probe
+	7,  // 7: tutti.wire.CopyFrame.roll:type_name -> tutti.wire.CopyFrame.Roll
+	0,  // 8: tutti.wire.CopyFrame.Entry.origin:type_name -> tutti.wire.CopyFrame.Origin
+	10, // 9: tutti.wire.CopyFrame.Roll.calls:type_name -> tutti.wire.CopyFrame.Roll.Call
+	2,  // 10: tutti.wire.CopyFrame.Roll.troubles:type_name -> tutti.wire.CopyReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_staging_proto_init() }
@@ -802,13 +1203,14 @@ func file_tutti_wire_staging_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_staging_proto_rawDesc), len(file_tutti_wire_staging_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_wire_staging_proto_goTypes,
 		DependencyIndexes: file_tutti_wire_staging_proto_depIdxs,
+		EnumInfos:         file_tutti_wire_staging_proto_enumTypes,
 		MessageInfos:      file_tutti_wire_staging_proto_msgTypes,
 	}.Build()
 	File_tutti_wire_staging_proto = out.File

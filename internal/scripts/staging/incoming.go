@@ -1,56 +1,69 @@
 package staging
 
 import (
-	"crypto/subtle"
 	"errors"
 	"io/fs"
 	"math/big"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
-	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 )
 
-var errChanged = errors.New("it changed while it was read")
+var errChanged = errors.New("it keeps changing")
 
 // An incoming file gathers its blocks in a partial file. Some may be there from an earlier try, and others may be in
-// a basis: the file that has its name now, or one that an earlier transfer left in another folder.
+// a basis: the file that has its name now, or one that an earlier transfer left in another folder. A link is one with no blocks.
 type incoming struct {
 	index   uint32
 	entry   *wire.CopyFrame_Entry
 	to      *tree
 	partial string
+	steps   *atomic.Int64
 	// resumed counts the blocks that the partial file was long enough for.
 	resumed int64
 	// basis may be nil.
 	basis *tree
+	// found is what had its name when that was last looked at, or nil.
+	found *wire.CopyFrame_Entry
 
 	mu   sync.Mutex
 	out  *os.File
 	left int64
-	// borrowed has a bit for each block that is to come from the basis, and sum combines their hashes.
-	borrowed big.Int
-	borrows  int64
-	sum      hash
-	changed  bool
+	// borrowed has a bit for each block that is to come from the file that has its name.
+	borrowed         big.Int
+	borrows          int64
+	sum, borrowedSum hash
+	// dropped is set if a block has not come, begun while there may be a partial file, and sealed once that is whole.
+	dropped, begun, sealed bool
+
+	// The rest is set by judge.
+	action   action
+	refusal  error
+	judged   int
+	modified int64
 }
 
-// lookHere finds what the receiver's folder has of the file. It reports whether that is the sender's own, on a file system that they share.
-func (f *incoming) lookHere() (same bool) {
-	if info, err := f.to.root.Lstat(f.to.name(f.entry)); err == nil && isVersion(info, f.entry) {
+// lookHere finds what the receiver's folder has of the file. It reports whether that is to be asked for.
+func (f *incoming) lookHere() (wanted bool) {
+	info, err := f.to.root.Lstat(f.to.name(f.entry))
+	if err != nil {
 		return true
-	} else if err == nil && f.fits(info) {
+	} else if f.found = entryOf(info); f.fits(info) {
 		f.basis = f.to
 	}
-	return false
+	return !isVersion(info, f.entry) && !yields(f.entry, f.found)
 }
 
 // measure counts the blocks that its partial file may have already.
 func (f *incoming) measure() {
 	if info, err := f.to.root.Lstat(f.partial); err == nil {
-		if f.resumed = info.Size() / blockSize; info.Size() >= f.entry.Size {
+		if f.begun, f.resumed = true, info.Size()/blockSize; info.Size() >= f.entry.Size {
 			f.resumed = blocksIn(f.entry.Size)
 		}
 	}
@@ -65,7 +78,7 @@ func (f *incoming) lookIn(earlier []*tree) {
 }
 
 func (f *incoming) fits(info fs.FileInfo) bool {
-	return info.Mode().IsRegular() && info.Size() == f.entry.Size
+	return info.Mode().IsRegular() && modeOf(f.entry).IsRegular() && info.Size() == f.entry.Size
 }
 
 // checkRoom refuses a large file at once, instead of filling the disk with some of it.
@@ -85,11 +98,14 @@ func (f *incoming) offered() int64 {
 	return f.resumed
 }
 
-func (f *incoming) sourceOf(number int64) (*os.Root, string) {
+// lend reads a block that may be here already. One in another folder is copied at once, since a job may be writing there.
+func (f *incoming) lend(source *reader, number int64, data []byte) error {
 	if number < f.resumed {
-		return f.to.root, f.partial
+		return source.read(f.to.root, f.partial, number, data)
+	} else if err := source.read(f.basis.root, f.basis.name(f.entry), number, data); err != nil || f.basis == f.to {
+		return err
 	}
-	return f.basis.root, f.basis.name(f.entry)
+	return f.write(number, data)
 }
 
 func (f *incoming) open() (_ *os.File, err error) {
@@ -97,7 +113,7 @@ func (f *incoming) open() (_ *os.File, err error) {
 	defer f.mu.Unlock()
 	if f.out == nil {
 		flags := os.O_WRONLY
-		if f.resumed == 0 { // One that has gone since it was hashed must not be made again, with holes.
+		if f.begun = true; f.resumed == 0 { // One that has gone since it was hashed must not be made again, with holes.
 			flags |= os.O_CREATE
 		}
 		f.out, err = f.to.root.OpenFile(f.partial, flags, 0o600)
@@ -121,10 +137,14 @@ func (f *incoming) write(number int64, data []byte) error {
 func (f *incoming) count(block *wire.CopyFrame_Block) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.changed = f.changed || block.Changed; block.Same && block.Number >= f.resumed {
+	f.dropped = f.dropped || block.Changed
+	if !f.dropped {
+		mix(&f.sum, block.Hash)
+	}
+	if block.Same && block.Number >= f.resumed && f.basis == f.to {
 		f.borrowed.SetBit(&f.borrowed, int(block.Number), 1)
 		f.borrows++
-		subtle.XORBytes(f.sum[:], f.sum[:], block.Hash)
+		mix(&f.borrowedSum, block.Hash)
 	}
 	f.left--
 	return f.left == 0
@@ -136,41 +156,43 @@ func (f *incoming) close() {
 	}
 }
 
-// isBasis reports whether the file that has its name has all of its bytes too.
-func (f *incoming) isBasis() bool { return f.basis == f.to && f.borrows == blocksIn(f.entry.Size) }
-
 // seal puts the whole file on the disk, once all its blocks are counted.
-func (f *incoming) seal(umask fs.FileMode) error {
+func (f *incoming) seal(umask fs.FileMode) (err error) {
 	defer f.close()
-	if f.changed {
-		return errChanged
-	} else if f.isBasis() {
+	switch {
+	case f.sealed:
 		return nil
+	case !modeOf(f.entry).IsRegular():
+		f.begun, err = true, f.to.root.Symlink(string(f.entry.Target), f.partial)
+	default:
+		var out *os.File
+		if out, err = f.open(); err == nil {
+			err = f.copyBorrowed()
+		}
+		if err == nil {
+			f.modified, err = f.stamp(out, umask)
+		}
+		if err == nil {
+			err = synced(out)
+		}
 	}
-	out, err := f.open()
-	if err == nil {
-		err = f.copyBorrowed()
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(out.Chmod(modeOf(f.entry).Perm()&^umask), f.to.root.Chtimes(f.partial, time.Time{}, time.Unix(0, f.entry.Modified)), synced(out))
+	f.sealed = err == nil
+	return err
 }
 
-// name follows seal.
-func (f *incoming) name(umask fs.FileMode) error {
-	root, name, mode := f.to.root, f.to.name(f.entry), modeOf(f.entry).Perm()&^umask
-	if !f.isBasis() {
-		return root.Rename(f.partial, name)
+// stamp gives a file the entry's mode and time, and returns that time as its file system keeps it.
+func (f *incoming) stamp(file *os.File, umask fs.FileMode) (modified int64, _ error) {
+	times := [2]unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(f.entry.Modified)}
+	if err := file.Chmod(modeOf(f.entry).Perm() &^ umask); err != nil {
+		return 0, err
+	} else if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, file.Fd(), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0); errno != 0 {
+		return 0, errno // This is futimens, which package unix lacks.
 	}
-	info, err := root.Lstat(name)
-	if err == nil && info.Mode().Perm() != mode {
-		err = root.Chmod(name, mode)
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
 	}
-	if modified := time.Unix(0, f.entry.Modified); err == nil && !info.ModTime().Equal(modified) {
-		_ = root.Chtimes(name, time.Time{}, modified) // Only its owner may, and its bytes are right.
-	}
-	return err
+	return entryOf(info).Modified, nil
 }
 
 // copyBorrowed hashes the blocks again, since a job may be using the basis.
@@ -192,9 +214,10 @@ func (f *incoming) copyBorrowed() error {
 			return err
 		}
 		sum := hashOf(number, data)
-		subtle.XORBytes(f.sum[:], f.sum[:], sum[:])
+		mix(&f.borrowedSum, sum[:])
+		f.steps.Add(1)
 	}
-	if f.sum != (hash{}) {
+	if f.borrowedSum != (hash{}) {
 		return errChanged
 	}
 	return nil

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"tutti/internal/contract/wire"
 )
@@ -18,11 +20,8 @@ import (
 type listing struct {
 	entries   []*wire.CopyFrame_Entry
 	nameBytes int
-	// leftOut describes the first result that cannot be copied, and others counts the rest.
-	leftOut string
-	others  int
-	// verdict is what the receiver has been told of that, and of results that are missing.
-	verdict *wire.CopyReport
+	// seen is the home's part of the job's baseline.
+	seen []uint64
 }
 
 var (
@@ -33,7 +32,7 @@ var (
 
 func (l *listing) add(entries ...*wire.CopyFrame_Entry) error {
 	for _, e := range entries {
-		l.nameBytes += len(e.Name) + len(e.Target)
+		l.nameBytes += len(e.Name) + len(e.Target) + len(e.Crossed)*len(hash{})
 	}
 	if l.entries = append(l.entries, entries...); len(l.entries) > MostEntries || l.nameBytes > mostNameBytes {
 		return errTooMany
@@ -47,7 +46,8 @@ func entryOf(info fs.FileInfo) *wire.CopyFrame_Entry {
 	stat := info.Sys().(*syscall.Stat_t)
 	e := &wire.CopyFrame_Entry{Mode: uint32(info.Mode() & (fs.ModeType | fs.ModePerm))}
 	if !info.IsDir() {
-		e.Modified, e.Inode, e.Changed = info.ModTime().UnixNano(), stat.Ino, stat.Ctim.Nano()
+		// Sub stops at the ends of its range, which are in 1677 and 2262.
+		e.Modified, e.Inode, e.Changed = int64(info.ModTime().Sub(time.Unix(0, 0))), stat.Ino, stat.Ctim.Nano()
 	}
 	if info.Mode().IsRegular() {
 		e.Size = info.Size()
@@ -58,66 +58,59 @@ func entryOf(info fs.FileInfo) *wire.CopyFrame_Entry {
 // isVersion reports whether a file or a link is the very one that was listed, and unchanged.
 func isVersion(info fs.FileInfo, e *wire.CopyFrame_Entry) bool {
 	now := entryOf(info)
-	return now.Mode == e.Mode && now.Size == e.Size && now.Modified == e.Modified && now.Inode == e.Inode && now.Changed == e.Changed
+	return looksUnwritten(info, e) && now.Mode == e.Mode && now.Changed == e.Changed
 }
 
-// list opens and walks the named paths. The results that there are must come home even if others are missing, so that trouble is returned apart.
-func (e End) list() (l *listing, trees []*tree, missing, err error) {
-	l, trees = &listing{}, make([]*tree, len(e.Order.Paths))
-	for i, named := range e.Order.Paths {
-		t := e.unopened(named)
-		info, err := os.Stat(filepath.Join(e.Dir, named))
-		if err == nil {
-			t, err = e.openTree(e.Dir, named, info.Mode(), false)
-			trees[i] = t
-		}
-		if err = t.blame("read", nil, err); err == nil {
-			err = e.walk(l, t, uint32(i), "")
-		}
-		if err != nil && (!e.Order.Results || errors.Is(err, errTooMany)) {
-			return nil, trees, nil, err
-		} else if missing == nil {
-			missing = err
-		}
-	}
-	if l.others > 0 {
-		l.leftOut += fmt.Sprintf(", and likewise %d more", l.others)
-	}
-	l.leftOut = strings.ToValidUTF8(l.leftOut, "?")
-	return l, trees, missing, nil
+// looksUnwritten is isVersion, but allows for a chmod, a new hard link or a rename.
+func looksUnwritten(info fs.FileInfo, e *wire.CopyFrame_Entry) bool {
+	now := entryOf(info)
+	return modeOf(now).Type() == modeOf(e).Type() && now.Size == e.Size && now.Modified == e.Modified && now.Inode == e.Inode
 }
 
-// walk lists what has some name in a tree, and all below it. It goes on past a trouble, and returns the first.
-func (e End) walk(l *listing, t *tree, index uint32, name string) error {
-	entry, err := t.describe(name)
+// list opens and walks some paths, but for those that are to be skipped. It tells trouble of all that it cannot list, and goes on.
+func (t *try) list(paths []string, skipped []bool, trouble func(error)) (l *listing, trees []*tree, _ error) {
+	l, trees = &listing{}, make([]*tree, len(paths))
+	for i, named := range paths {
+		trees[i] = t.unopened(named)
+		info, err := os.Stat(filepath.Join(t.Dir, named))
+		if err == nil && i < len(skipped) && skipped[i] {
+			continue
+		} else if err == nil {
+			trees[i], err = t.openTree(t.Dir, named, info.Mode(), false)
+		}
+		if err != nil {
+			trouble(trees[i].blame("read", nil, err))
+		} else if err := t.walk(l, trees[i], uint32(i), "", trouble); err != nil {
+			return l, trees, err
+		}
+	}
+	return l, trees, nil
+}
+
+// walk lists what has some name in a tree, and all below it. Whatever is removed meanwhile was not there.
+func (t *try) walk(l *listing, in *tree, index uint32, name string, trouble func(error)) error {
+	entry, err := in.describe(name)
 	entry.Path, entry.Name = index, []byte(name)
-	switch {
-	case name != "" && errors.Is(err, fs.ErrNotExist):
-		return nil // It has just been removed.
-	case name != "" && e.Order.Results && (errors.Is(err, errOuterLink) || errors.Is(err, errSpecial)):
-		if l.leftOut == "" {
-			l.leftOut = t.blame("copy", entry, err).Error()
-		} else {
-			l.others++
+	var names []string
+	if t.steps.Add(1); err == nil && modeOf(entry).IsDir() {
+		names, err = namesIn(in.root, in.name(entry))
+	}
+	if err != nil {
+		if name == "" || !isGone(err) {
+			trouble(in.blame("copy", entry, err))
 		}
-		return nil
-	case err != nil:
-		return t.blame("copy", entry, err)
+		return t.over.Err()
 	}
-	if err := l.add(entry); err != nil || !modeOf(entry).IsDir() {
-		return err
-	}
-	names, err := namesIn(t.root, t.name(entry))
-	first := t.blame("read", entry, err)
-	for _, inner := range slices.DeleteFunc(names, isPartial) {
-		if err := e.walk(l, t, index, path.Join(name, inner)); errors.Is(err, errTooMany) {
-			return err
-		} else if first == nil {
-			first = err
+	err = cmp.Or(l.add(entry), t.over.Err())
+	for _, inner := range slices.DeleteFunc(names, isTuttis) {
+		if err == nil {
+			err = t.walk(l, in, index, path.Join(name, inner), trouble)
 		}
 	}
-	return first
+	return err
 }
+
+func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) }
 
 // describe always returns an entry.
 func (t *tree) describe(name string) (*wire.CopyFrame_Entry, error) {

@@ -2,61 +2,193 @@ package staging
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 )
 
+// errTaken says that a name no longer has what was judged.
+var errTaken = errors.New("its name has been taken")
+
 // nameAll takes the last steps of files and links, which others can see. One roll call serves all that are ready by then.
 func (r *receiver) nameAll() error {
 	for {
-		var ready []func()
+		var ready []*incoming
 		select {
 		case first := <-r.ready:
 			ready = append(ready, first)
 		case <-r.over.Done():
 			return r.over.Err()
 		}
-		for len(r.ready) > 0 {
+		for len(r.ready) > 0 && len(ready) < callsInFrame {
 			ready = append(ready, <-r.ready)
 		}
-		if err := cmp.Or(r.callRoll(), r.checkAwake()); err != nil {
+		changed, err := r.callRoll(ready)
+		if err := cmp.Or(err, r.checkAwake()); err != nil {
 			return err
 		}
 		var naming errgroup.Group
 		naming.SetLimit(finishers)
-		for _, name := range ready {
+		for _, f := range ready {
 			naming.Go(func() error {
-				name()
+				if changed[f.index] {
+					r.conclude(f, nil)
+				} else if err := r.name(f); errors.Is(err, errTaken) {
+					r.prepare(f)
+				} else {
+					r.conclude(f, err)
+				}
 				return nil
 			})
 		}
-		_ = naming.Wait() // Their errors have ended the try.
+		_ = naming.Wait() // They return none.
 	}
 }
 
-func (t *try) callRoll() error {
-	if err := t.control.send(&wire.CopyFrame{Roll: true}); err != nil {
+// name does what judge has decided.
+func (r *receiver) name(f *incoming) (err error) {
+	switch name := f.to.name(f.entry); f.action {
+	case refuse:
+		return f.refusal
+	case keep:
+		err = f.adopt(r.Umask)
+	case beside:
+		// The name has the bytes' sum, so one that is taken is from an earlier try.
+		if err = f.rename(otherName(name, f.sum[:]), nil); err == nil || errors.Is(err, errTaken) {
+			err = nil
+			r.troubles.add(fmt.Sprintf("%.200q has changed at home since the job's inputs were copied, so the job's own is beside it as %.200q",
+				f.to.path(f.entry), path.Base(otherName(name, f.sum[:]))), false)
+		}
+	case aside:
+		if err = r.moveAside(f); err == nil {
+			err = f.rename(name, nil)
+		}
+	default:
+		err = f.rename(name, f.found)
+	}
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.arrivals = append(r.arrivals, f.arrival())
+	}
+	return err
+}
+
+// otherName adds a mark to a name, and keeps that short enough.
+func otherName(name string, mark []byte) string {
+	base := path.Base(name)
+	return path.Join(path.Dir(name), fmt.Sprintf("%s.tutti-%.4x", base[:min(len(base), 240)], mark))
+}
+
+// adopt gives the entry's mode and time to the file that has its bytes, unless another name or account has that too.
+func (f *incoming) adopt(umask fs.FileMode) error {
+	if !modeOf(f.entry).IsRegular() {
+		return f.to.check(f.to.name(f.entry), f.found)
+	}
+	file, err := f.to.root.OpenFile(f.to.name(f.entry), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if isGone(err) {
+		return errTaken
+	} else if err != nil {
 		return err
 	}
-	select {
-	case <-t.rolled:
-		return nil
-	case <-t.over.Done():
-		return t.over.Err()
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || !looksUnwritten(info, f.found) {
+		return cmp.Or(err, errTaken)
 	}
+	if f.modified = f.found.Modified; isOwn(info) && (f.modified != f.entry.Modified || info.Mode().Perm() != modeOf(f.entry).Perm()&^umask) {
+		f.modified, err = f.stamp(file, umask)
+	}
+	return err
 }
 
-func (t *try) answerRolls() error {
-	for {
-		select {
-		case <-t.rolled:
-		case <-t.over.Done():
-			return nil
-		}
-		if err := t.control.send(&wire.CopyFrame{Roll: true}); err != nil {
+// check fails unless a name still has some version, or nothing if that is nil.
+func (t *tree) check(name string, judged *wire.CopyFrame_Entry) error {
+	info, err := t.root.Lstat(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if (err != nil) != (judged == nil) || err == nil && !looksUnwritten(info, judged) {
+		return errTaken
+	}
+	return nil
+}
+
+// rename gives the partial file a name, in place of the judged version or of nothing.
+func (f *incoming) rename(name string, judged *wire.CopyFrame_Entry) error {
+	if err := f.to.check(name, judged); err != nil {
+		return err
+	}
+	return f.swap(name, judged)
+}
+
+// swap looks again at what it has displaced, since it may have been paused after the first look. A file system that
+// cannot swap two names, such as NFS, has only that first.
+func (f *incoming) swap(name string, judged *wire.CopyFrame_Entry) error {
+	folder, err := f.to.root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	move := func(how uint) error {
+		return unix.Renameat2(int(folder.Fd()), path.Base(f.partial), int(folder.Fd()), path.Base(name), how)
+	}
+	how := uint(unix.RENAME_NOREPLACE)
+	if judged != nil {
+		how = unix.RENAME_EXCHANGE
+	}
+	switch err := move(how); {
+	case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.ENOSYS):
+		return f.to.root.Rename(f.partial, name)
+	case errors.Is(err, fs.ErrExist):
+		return errTaken
+	case err != nil:
+		return err
+	case judged == nil:
+		f.begun = false
+	case f.to.check(f.partial, judged) != nil:
+		return cmp.Or(move(how), errTaken)
+	}
+	return nil
+}
+
+// moveAside moves the file that has an input's name into the ledger's folder, where no script takes it for an input.
+func (r *receiver) moveAside(f *incoming) error {
+	name, mark := f.to.name(f.entry), hashOf(f.found.Changed, fmt.Append(nil, f.found.Inode))
+	kept := otherName(r.ledger.name("kept", f.to.path(f.entry)), mark[:])
+	err := r.ledger.inFolder(func(root *os.Root) error {
+		if err := root.MkdirAll(path.Dir(kept), 0o777); err != nil {
 			return err
 		}
+		from, err := f.to.root.Open(path.Dir(name))
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		to, err := root.Open(path.Dir(kept))
+		if err != nil {
+			return err
+		}
+		defer to.Close()
+		if err := f.to.check(name, f.found); err != nil {
+			return err
+		} else if err := unix.Renameat(int(from.Fd()), path.Base(name), int(to.Fd()), path.Base(kept)); err != nil {
+			return err
+		}
+		return synced(to)
+	})
+	if errors.Is(err, errTaken) || isGone(err) {
+		return errTaken
+	} else if err != nil {
+		return fmt.Errorf("it has changed there, and cannot be moved aside (%s): give this job another dir", bare(err).Error())
 	}
+	r.troubles.setAside(fmt.Sprintf("%.200q had changed in the piece's working folder, and has been moved to %.300q there", f.to.path(f.entry), kept))
+	return nil
 }

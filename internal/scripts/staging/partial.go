@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"tutti/internal/contract/wire"
@@ -16,15 +17,20 @@ import (
 
 const partialPrefix, partialSuffix = ".tutti-", ".part"
 
+var partialName = regexp.MustCompile(`^\.tutti-[0-9a-f]{16}-[0-9A-Za-z-]*\.part$`)
+
 func isPartial(name string) bool {
-	return strings.HasPrefix(name, partialPrefix) && strings.HasSuffix(name, partialSuffix)
+	return strings.HasPrefix(name, partialPrefix) && partialName.MatchString(name)
 }
+
+// isTuttis reports whether a name is that of a partial file or a ledger. Those are never copied.
+func isTuttis(name string) bool { return isPartial(name) || strings.HasPrefix(name, ledgerPrefix) }
 
 func (e End) ownPrefix() string { return fmt.Sprintf("%s%016x-", partialPrefix, e.Order.Id) }
 
 // partialOf names the file beside an entry's own, in which one try of this transfer gathers that version of it.
 func (e End) partialOf(t *tree, entry *wire.CopyFrame_Entry, try string) string {
-	version := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d", t.name(entry), entry.Target, entry.Size, entry.Modified, entry.Changed))
+	version := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d", t.name(entry), entry.Target, entry.Size, entry.Modified))
 	return path.Join(path.Dir(t.name(entry)), fmt.Sprintf("%s%.12x-%s%s", e.ownPrefix(), version, try, partialSuffix))
 }
 
@@ -106,7 +112,8 @@ func (r *receiver) copyPartial(root *os.Root, from, to string) {
 	}
 	defer out.Close()
 	for err == nil && r.over.Err() == nil {
-		_, err = io.CopyN(out, in, leastWindow)
+		_, err = io.CopyN(out, in, usualWindow)
+		r.steps.Add(1)
 	}
 }
 

@@ -8,9 +8,10 @@ import (
 	"math"
 	"os"
 	"path"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,9 +22,13 @@ import (
 // So many goroutines hash what the receiver has, and so many wait for files to reach the disk.
 const hashers, finishers = 8, 64
 
-// What is on its way is lost with a connection, and buffers could hold a gigabyte. So the receiver asks for only
-// leastWindow at a time, or one part in windowsInAll of the whole, in steps of blocksInWant.
-const leastWindow, windowsInAll, blocksInWant = 64 << 20, 32, 8
+// What is on its way is lost with a connection, and buffers could hold a gigabyte. So the receiver asks for only a part
+// of the whole at a time, in steps of blocksInWant. That is an 8th, up to usualWindow, or a 32nd if that is more.
+const usualWindow, blocksInWant = 64 << 20, 8
+
+func windowFor(total int64) int64 {
+	return max(blocksInWant*blockSize, min(total/8, usualWindow), total/32)
+}
 
 // A receiver is the receiving end of one try.
 type receiver struct {
@@ -41,12 +46,15 @@ type receiver struct {
 	mark      string
 	unnamed   sync.Map
 	leftovers leftovers
-	// ready has the last steps of those that are on the disk, and has room for all.
-	ready chan func()
+	// ready has the files and links that are about to be named, and has room for all. Arrivals has those that have been.
+	ready    chan *incoming
+	mu       sync.Mutex
+	arrivals []arrival
 	// unfinished counts them too, and one more until all are asked for. Complete is closed when it is zero.
 	unfinished atomic.Int64
 	complete   chan struct{}
-	changed    atomic.Pointer[string]
+	// incomplete is set once it has failed to write one.
+	incomplete atomic.Bool
 	// awaited counts the bytes that have been asked for with no hash, and have not come. Arrived is signalled when it falls.
 	awaited atomic.Int64
 	arrived chan struct{}
@@ -67,8 +75,9 @@ func (t *try) receive(listings <-chan *listing) error {
 	if err := r.admit(); err != nil {
 		return err
 	}
+	slices.Sort(r.list.seen)
 	r.trees, r.earlier = make([]*tree, len(t.Order.Paths)), make([][]*tree, len(t.Order.Paths))
-	r.mark, r.leftovers, r.ready = rand.Text(), leftovers{}, make(chan func(), len(r.list.entries))
+	r.mark, r.leftovers, r.ready = rand.Text(), leftovers{}, make(chan *incoming, len(r.list.entries))
 	r.finishing.SetLimit(finishers)
 	r.unfinished.Store(1)
 	var readers sync.WaitGroup
@@ -101,8 +110,9 @@ func (r *receiver) admit() error {
 	if r.Order.Home {
 		return nil
 	} else if err := os.MkdirAll(r.Dir, 0o777); err != nil {
-		return fmt.Errorf("cannot make the piece's working folder: %w", bare(err))
+		return localError{fmt.Errorf("cannot make the piece's working folder: %w", bare(err))}
 	}
+	r.ledger.read()
 	return nil
 }
 
@@ -122,11 +132,14 @@ func (r *receiver) fetch() error {
 	if err := r.syncFolders(); err != nil {
 		return err
 	}
-	report := r.progress()
-	report.Finished, report.Trouble, report.LeftOut = true, r.list.verdict.Trouble, r.list.verdict.LeftOut
-	if name := r.changed.Load(); name != nil {
-		report.Changed = strings.ToValidUTF8(*name, "?")
+	if err := r.tellArrivals(); err != nil {
+		return err
 	}
+	report := r.progress()
+	if report.Finished = true; !r.Order.Results && utf8.ValidString(r.Dir) {
+		report.Folder = r.Dir
+	}
+	r.troubles.fill(report)
 	return verdict{report, true}
 }
 
@@ -167,13 +180,13 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 	name, mode := string(e.Name), modeOf(e)
 	fresh, listed := r.folders[entryName{e.Path, path.Dir(name)}]
 	switch {
-	case int(e.Path) >= len(r.trees), (name == "") != (r.trees[e.Path] == nil):
+	case int(e.Path) >= len(r.trees), r.shared[e.Path], (name == "") != (r.trees[e.Path] == nil):
 		return errGarbled
 	case name == "":
 		if err := r.openTrees(e); err != nil || mode.IsDir() {
 			return err
 		}
-	case !listed, name != path.Clean(name), path.Base(name) == "..", name == ".", isPartial(path.Base(name)):
+	case !listed, name != path.Clean(name), path.Base(name) == "..", name == ".", isTuttis(path.Base(name)):
 		return errGarbled
 	}
 	to := r.trees[e.Path]
@@ -185,13 +198,8 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 			err = r.findLeftovers(e.Path, name)
 		}
 		return to.blame("make the folder", e, err)
-	case mode.IsRegular():
+	case mode.IsRegular(), mode.Type() == fs.ModeSymlink && e.Size == 0 && staysInside(name, string(e.Target)):
 		return r.ask(index, fresh, offers)
-	case mode.Type() == fs.ModeSymlink && staysInside(name, string(e.Target)):
-		if info, err := to.root.Lstat(name); err == nil && isVersion(info, e) {
-			return nil
-		}
-		return to.blame("make the link", e, r.makeLink(to, e))
 	}
 	return errGarbled
 }
@@ -226,25 +234,15 @@ func makeFolder(root *os.Root, name string, mode fs.FileMode) (made bool, _ erro
 	return false, err
 }
 
-func (r *receiver) makeLink(to *tree, e *wire.CopyFrame_Entry) error {
-	name, target, partial := string(e.Name), string(e.Target), r.partialOf(to, e, r.mark)
-	if has, err := to.root.Readlink(name); err == nil && has == target {
-		return nil
-	}
-	if err := to.root.Symlink(target, partial); err != nil {
-		return err
-	}
-	r.unfinished.Add(1)
-	r.ready <- func() { r.conclude("make the link", e, to.root.Rename(partial, name)) }
-	return nil
-}
-
-// ask asks for a file. Fresh says that its folder was made by this try, and so has nothing of it.
+// ask asks for a file, or takes a link. Fresh says that its folder was made by this try, and so has nothing of it.
 func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
 	e := r.list.entries[index]
 	to := r.trees[e.Path]
-	f := &incoming{index: index, entry: e, to: to, partial: r.partialOf(to, e, r.mark), left: blocksIn(e.Size)}
-	if !fresh && f.lookHere() {
+	f := &incoming{index: index, entry: e, to: to, steps: &r.steps, partial: r.partialOf(to, e, r.mark), left: blocksIn(e.Size)}
+	if len(e.Target) > 0 {
+		f.sum = sumOfLink(e.Target)
+	}
+	if !fresh && !f.lookHere() {
 		r.done.Add(e.Size)
 		return nil
 	}
@@ -276,7 +274,7 @@ func (r *receiver) ask(index uint32, fresh bool, offers chan<- offer) error {
 }
 
 func (r *receiver) awaitRoom() error {
-	for r.awaited.Load() >= max(leastWindow, r.bytes.Load()/windowsInAll) {
+	for r.awaited.Load() >= windowFor(r.bytes.Load()) {
 		if err := r.data[0].flush(); err != nil {
 			return err
 		}
@@ -304,7 +302,7 @@ func (r *receiver) hashOffers(offers <-chan offer) {
 	buffer := make([]byte, blockSize)
 	for o := range offers {
 		want, data := &wire.CopyFrame_Want{Entry: o.file.index, Block: o.number, Count: 1}, blockOf(buffer, o.file.entry.Size, o.number)
-		if root, name := o.file.sourceOf(o.number); source.read(root, name, o.number, data) == nil {
+		if o.file.lend(&source, o.number, data) == nil {
 			sum := hashOf(o.number, data)
 			want.Hash = sum[:]
 		}
@@ -346,6 +344,7 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 		}
 		if err := f.write(block.Number, data); errors.Is(err, fs.ErrNotExist) {
 			block.Changed = true // Its partial file or its folder has been removed.
+			r.lose(f, errChanged)
 		} else if err != nil {
 			return f.to.blame("write", f.entry, err)
 		}
@@ -364,31 +363,36 @@ func (r *receiver) takeBlock(c *conn, block *wire.CopyFrame_Block, buffer []byte
 func (r *receiver) finish(f *incoming) {
 	r.files.Delete(f.index)
 	r.finishing.Go(func() error {
-		err := f.seal(r.Umask)
-		if errors.Is(err, errChanged) {
-			_ = f.to.root.Remove(f.partial) // There may be none.
-		}
-		if err != nil {
-			r.conclude("write", f.entry, err)
-			return nil
-		}
-		r.ready <- func() {
-			r.unnamed.Delete(f.index)
-			r.conclude("write", f.entry, f.name(r.Umask))
+		if f.dropped {
+			r.conclude(f, nil)
+		} else {
+			r.prepare(f)
 		}
 		return nil
 	})
 }
 
-// conclude takes how a file's or a link's last step went.
-func (r *receiver) conclude(verb string, e *wire.CopyFrame_Entry, err error) {
-	switch {
-	case errors.Is(err, errChanged), errors.Is(err, fs.ErrNotExist):
-		r.changed.Store(new(path.Join(r.Order.Paths[e.Path], string(e.Name))))
-	case err != nil:
-		r.end(r.trees[e.Path].blame(verb, e, err))
+// conclude is the last that is done for a file or a link.
+func (r *receiver) conclude(f *incoming, err error) {
+	if f.close(); err != nil {
+		r.lose(f, err)
+	}
+	// The next try can use the bytes of one that could not be named.
+	if err == nil || !f.sealed {
+		if r.unnamed.Delete(f.index); f.begun {
+			_ = f.to.root.Remove(f.partial) // It may have gone.
+		}
 	}
 	r.finishOne()
+}
+
+// lose takes the reason why a file or a link cannot be written.
+func (r *receiver) lose(f *incoming, err error) {
+	if r.incomplete.Store(true); errors.Is(err, errChanged) || errors.Is(err, fs.ErrNotExist) {
+		r.troubles.change(f.to, f.entry, true)
+	} else {
+		r.fail(f.to.blame("write", f.entry, err))
+	}
 }
 
 // syncFolders puts the files' new names on the disk.
@@ -403,12 +407,20 @@ func (r *receiver) syncFolders() error {
 	for name := range r.folders {
 		group.Go(func() error {
 			t := r.trees[name.path]
-			folder, err := t.root.Open(name.name)
-			if err == nil {
-				err = errors.Join(synced(folder), folder.Close())
+			err := syncFolder(t.root, name.name)
+			if isGone(err) && name.name != "." {
+				return nil // Its owner has removed it since.
 			}
 			return t.blame("write", nil, err)
 		})
 	}
 	return group.Wait()
+}
+
+func syncFolder(root *os.Root, name string) error {
+	folder, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(synced(folder), folder.Close())
 }

@@ -6,14 +6,14 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tutti/internal/contract/wire"
 )
 
-// entriesInFrame keeps a frame below largestFrame.
-const entriesInFrame = 256
+// These keep a frame below largestFrame.
+const entriesInFrame, digestsInFrame, callsInFrame = 256, 1 << 16, 1 << 14
 
 // A request is for one block.
 type request struct {
@@ -22,18 +22,40 @@ type request struct {
 	hash   []byte
 }
 
+// A sender is the sending end of one try.
+type sender struct {
+	*try
+	list  *listing
+	trees []*tree
+	// incomplete is set once it has left out something that the job's folder has.
+	incomplete atomic.Bool
+	// dropped has the entries of which it could not send a block.
+	dropped sync.Map
+}
+
 // send lists the files, and serves what the receiver asks for. The receiver has the last word.
-func (t *try) send() error {
-	list, trees, missing, err := t.list()
-	defer closeTrees(trees)
+func (t *try) send() (err error) {
+	s := &sender{try: t}
+	var seen []uint64
+	if !t.Order.Results && !t.oneFolder {
+		seen = t.survey() // This comes first, so that it has nothing newer than the inputs.
+	}
+	s.list, s.trees, err = t.list(t.Order.Paths, t.shared, s.leaveOut)
+	defer closeTrees(s.trees)
 	if err != nil {
 		return err
+	} else if t.ledger != nil {
+		seen = s.sortResults()
 	}
-	listed := &wire.CopyReport{LeftOut: list.leftOut}
-	if missing != nil {
-		listed.Trouble = strings.ToValidUTF8(missing.Error(), "?")
+	if err := t.over.Err(); err != nil {
+		return err
 	}
-	for entries := range slices.Chunk(list.entries, entriesInFrame) {
+	for some := range slices.Chunk(seen, digestsInFrame) {
+		if err := t.control.queue(&wire.CopyFrame{Seen: some}, nil); err != nil {
+			return err
+		}
+	}
+	for entries := range slices.Chunk(s.list.entries, entriesInFrame) {
 		for _, e := range entries {
 			t.bytes.Add(e.Size)
 		}
@@ -41,17 +63,40 @@ func (t *try) send() error {
 			return err
 		}
 	}
-	if err := t.control.send(&wire.CopyFrame{Listed: listed}); err != nil {
+	if err := t.control.send(&wire.CopyFrame{Listed: true}); err != nil {
 		return err
 	}
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	requests := make(chan request, 4*len(t.data))
 	for _, c := range t.data {
-		servers.Go(func() { t.end(t.serve(c, requests, list, trees)) })
+		servers.Go(func() { t.end(s.serve(c, requests)) })
 	}
-	t.end(t.readWants(list, requests))
+	servers.Go(func() { t.end(s.answerRolls()) })
+	t.end(t.readWants(s.list, requests))
 	return nil
+}
+
+// leaveOut takes the reason why something cannot be sent.
+func (s *sender) leaveOut(err error) {
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.incomplete.Store(true)
+	}
+	s.fail(err)
+}
+
+// leaveChanged follows the change of an entry since it was listed.
+func (s *sender) leaveChanged(e *wire.CopyFrame_Entry) {
+	from := s.trees[e.Path]
+	_, err := from.root.Lstat(from.name(e))
+	gone := isGone(err) && len(e.Name) > 0
+	switch {
+	case !s.Order.Results:
+		s.troubles.change(from, e, !gone) // If it has gone, it may be under another name.
+	case !gone && s.ledger.awaitedBy(from.path(e)) == nil:
+		s.incomplete.Store(true)
+		s.troubles.change(from, e, true)
+	}
 }
 
 // readWants reads the first of the connections for blocks, on which nothing else comes back.
@@ -78,7 +123,7 @@ func (t *try) readWants(list *listing, requests chan<- request) error {
 }
 
 // serve takes a request whenever its connection has room, so that a slow one gets fewer.
-func (t *try) serve(c *conn, requests <-chan request, list *listing, trees []*tree) error {
+func (s *sender) serve(c *conn, requests <-chan request) error {
 	var source reader
 	defer source.close()
 	for buffer := make([]byte, blockSize); ; {
@@ -91,38 +136,39 @@ func (t *try) serve(c *conn, requests <-chan request, list *listing, trees []*tr
 			}
 			select {
 			case r = <-requests:
-			case <-t.over.Done():
-				return t.over.Err()
+			case <-s.over.Done():
+				return s.over.Err()
 			}
 		}
-		entry := list.entries[r.entry]
-		block, data, err := readBlock(&source, trees[entry.Path], entry, r, buffer)
-		if err == nil {
-			err = c.queue(&wire.CopyFrame{Block: block}, data)
-		}
-		if err != nil {
+		block, data := s.readBlock(&source, r, buffer)
+		if err := c.queue(&wire.CopyFrame{Block: block}, data); err != nil {
 			return err
 		}
 	}
 }
 
-func readBlock(source *reader, from *tree, entry *wire.CopyFrame_Entry, r request, buffer []byte) (*wire.CopyFrame_Block, []byte, error) {
-	block, data := &wire.CopyFrame_Block{Entry: r.entry, Number: r.number}, blockOf(buffer, entry.Size, r.number)
+// readBlock gives up early on a file that is being written. It is the roll that shows that one was not.
+func (s *sender) readBlock(source *reader, r request, buffer []byte) (*wire.CopyFrame_Block, []byte) {
+	entry := s.list.entries[r.entry]
+	from, block, data := s.trees[entry.Path], &wire.CopyFrame_Block{Entry: r.entry, Number: r.number}, blockOf(buffer, entry.Size, r.number)
 	err := source.read(from.root, from.name(entry), r.number, data)
 	var info fs.FileInfo
 	if err == nil {
 		info, err = source.file.Stat()
 	}
-	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), err == nil && !isVersion(info, entry):
-		block.Changed = true
-		return block, nil, nil
-	case err != nil:
-		return nil, nil, from.blame("read", entry, err)
+	if block.Changed = err != nil || !looksUnwritten(info, entry); block.Changed {
+		if _, told := s.dropped.LoadOrStore(r.entry, true); told {
+			return block, nil
+		} else if err == nil || errors.Is(err, io.EOF) || isGone(err) {
+			s.leaveChanged(entry)
+		} else {
+			s.leaveOut(from.blame("read", entry, err))
+		}
+		return block, nil
 	}
 	sum := hashOf(r.number, data)
 	if block.Hash, block.Same = sum[:], bytes.Equal(sum[:], r.hash); block.Same {
 		data = nil
 	}
-	return block, data, nil
+	return block, data
 }

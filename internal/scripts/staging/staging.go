@@ -2,7 +2,7 @@
 //
 // The sender lists its files. The receiver asks for them in blocks, and gives the hash of each block that it may have
 // already. The sender sends those that differ, over several connections. So a try needs no memory of an earlier one,
-// and waits for one round trip however many files there are.
+// and waits for a few round trips however many files there are. A ledger in the piece's folder says which versions have crossed.
 //
 // The invariants:
 //  1. A file gets its name only once each of its blocks has matched the sender's hash, and all are on disk.
@@ -10,13 +10,15 @@
 //  3. Only one try at a time can write to a partial file. It passes to another once it is closed, or as a copy.
 //  4. A try names a file only if the sender was still at that try after the partial file was made. So any later try finds
 //     that partial file, and removes it. A receiver that wakes from a pause then has nothing to name.
+//  5. No entry gets its name unless the sender has confirmed, after that, that it is still the listed version.
+//  6. A file is replaced only if its bytes have crossed before, or it is at home and as the job's baseline has it. See judge.go.
+//  7. Nothing is written to a named path that both ends share.
+//  8. Whatever is left out is a trouble, unless it has been removed, or another job is still writing it.
 package staging
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,10 +67,16 @@ type try struct {
 	over    context.Context
 	end     context.CancelCauseFunc
 	workers sync.WaitGroup
-	// rolled holds the other end's call of the roll, or its answer.
-	rolled chan struct{}
+	// heard holds the other end's questions, or its answers.
+	heard chan *wire.CopyFrame
+	// shared marks the named paths that are the same at both ends.
+	shared    []bool
+	oneFolder bool
+	// ledger is nil at home, and if both ends are one folder.
+	ledger   *ledger
+	troubles troubles
 
-	bytes, done atomic.Int64
+	bytes, done, steps, othersSteps atomic.Int64
 	// spokeAt is when it last showed the other end that it is alive.
 	spokeAt atomic.Pointer[time.Time]
 }
@@ -83,6 +91,9 @@ func (v verdict) Error() string { return v.report.Trouble }
 
 // A brokenError is an outcome that another try may mend. Any other error fails the transfer.
 type brokenError struct{ error }
+
+// A localError is one that another machine may not have.
+type localError struct{ error }
 
 var errGarbled = errors.New("the other end of the copy said something that makes no sense")
 
@@ -99,7 +110,7 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	if err != nil {
 		return &wire.CopyReport{}
 	}
-	t := &try{End: e, control: conns[0], data: conns[1:], rolled: make(chan struct{}, 1)}
+	t := &try{End: e, control: conns[0], data: conns[1:], heard: make(chan *wire.CopyFrame, 2)}
 	t.over, t.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	t.spokeAt.Store(new(time.Now()))
 	listings, deaf := make(chan *listing, 1), make(chan struct{})
@@ -109,7 +120,9 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	})
 	t.start(t.keepAlive)
 	t.start(func() error {
-		if err := cmp.Or(e.Trouble, e.checkHome()); err != nil {
+		if err := cmp.Or(e.Trouble, e.checkFolder()); err != nil {
+			return localError{err}
+		} else if err := t.comparePlaces(); err != nil {
 			return err
 		} else if e.Order.Sends {
 			return t.send()
@@ -131,10 +144,14 @@ func (e End) Run(ctx context.Context, connections []net.Conn) *wire.CopyReport {
 	return v.report
 }
 
-// checkHome fails on a machine that does not see the folder of submission. Making one there would hide the results from their owner.
-func (e End) checkHome() error {
-	if _, err := os.Stat(e.Dir); e.Order.Home && err != nil {
+// checkFolder fails on a machine that does not see a folder that must be there. Making the folder of submission would hide the results from their owner.
+func (e End) checkFolder() error {
+	_, err := os.Stat(e.Dir)
+	switch {
+	case err != nil && e.Order.Home:
 		return fmt.Errorf("the machine that copies at this site cannot see the folder of submission: %w", bare(err))
+	case err != nil && e.Order.Results:
+		return fmt.Errorf("the machine that copies there cannot see the piece's working folder: %w", bare(err))
 	}
 	return nil
 }
@@ -156,12 +173,14 @@ func (t *try) verdict() verdict {
 	_, broken := errors.AsType[brokenError](cause)
 	if report.Connected = false; !broken {
 		report.Finished, report.Trouble = true, strings.ToValidUTF8(cause.Error(), "?")
+		_, report.Local = errors.AsType[localError](cause)
+		report.Missing = t.Order.Results && t.Order.Sends && errors.Is(cause, fs.ErrNotExist)
 	}
 	return verdict{report, !broken}
 }
 
 func (t *try) progress() *wire.CopyReport {
-	return &wire.CopyReport{Bytes: t.bytes.Load(), Done: t.done.Load(), Connected: true}
+	return &wire.CopyReport{Bytes: t.bytes.Load(), Done: t.done.Load(), Steps: t.steps.Load(), Connected: true}
 }
 
 // listen reads the first connection. It waits for nothing else, so a last word is always heard.
@@ -174,15 +193,22 @@ func (t *try) listen(listings chan<- *listing) error {
 			return err
 		case report.GetFinished():
 			return verdict{report: report}
-		case frame.Roll:
-			nudge(t.rolled)
-		case report != nil && t.Order.Sends:
-			t.done.Store(report.Done)
+		case frame.Places != nil, frame.Probe != nil, frame.Roll != nil:
+			select {
+			case t.heard <- frame:
+			default:
+				t.end(errGarbled)
+			}
+		case report != nil:
+			if t.othersSteps.Store(report.Steps); t.Order.Sends {
+				t.done.Store(report.Done)
+			}
 		case list != nil && t.over.Err() == nil:
-			if err := list.add(frame.Entries...); err != nil {
+			if list.seen = append(list.seen, frame.Seen...); len(list.seen) > MostEntries {
+				t.end(errGarbled)
+			} else if err := list.add(frame.Entries...); err != nil {
 				t.end(err)
-			} else if frame.Listed != nil {
-				list.verdict = frame.Listed
+			} else if frame.Listed {
 				listings <- list
 				list = nil
 			}
@@ -190,10 +216,26 @@ func (t *try) listen(listings chan<- *listing) error {
 	}
 }
 
+// await returns the other end's next question or answer.
+func (t *try) await() (*wire.CopyFrame, error) {
+	select {
+	case frame := <-t.heard:
+		return frame, nil
+	case <-t.over.Done():
+		return nil, t.over.Err()
+	}
+}
+
+func (t *try) exchange(frame *wire.CopyFrame) (*wire.CopyFrame, error) {
+	if err := t.control.send(frame); err != nil {
+		return nil, err
+	}
+	return t.await()
+}
+
 // keepAlive reports progress both ways. A sender also speaks on its other connections, which may be idle for long.
 func (t *try) keepAlive() error {
 	if t.Order.Sends {
-		t.start(t.answerRolls)
 		for _, c := range t.data {
 			t.start(func() error { return t.repeat(func() error { return c.send(&wire.CopyFrame{}) }) })
 		}
@@ -203,7 +245,9 @@ func (t *try) keepAlive() error {
 			return err
 		}
 		t.spokeAt.Store(new(time.Now()))
-		t.Progress(t.progress())
+		both := t.progress()
+		both.Steps += t.othersSteps.Load()
+		t.Progress(both)
 		return t.control.send(&wire.CopyFrame{Report: t.progress()})
 	})
 }
@@ -234,22 +278,4 @@ func nudge(c chan<- struct{}) {
 	case c <- struct{}{}:
 	default:
 	}
-}
-
-type hash = [sha256.Size]byte
-
-// hashOf covers a block's place in its file too.
-func hashOf(number int64, data []byte) (sum hash) {
-	h := sha256.New()
-	h.Write(data)
-	h.Write(binary.BigEndian.AppendUint64(nil, uint64(number)))
-	h.Sum(sum[:0])
-	return sum
-}
-
-func blocksIn(size int64) int64 { return (size + blockSize - 1) / blockSize }
-
-// blockOf returns as much of a buffer as a file's block takes.
-func blockOf(buffer []byte, size, number int64) []byte {
-	return buffer[:min(blockSize, size-number*blockSize)]
 }

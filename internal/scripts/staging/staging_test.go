@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -19,7 +20,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 )
 
@@ -31,11 +31,17 @@ type rig struct {
 	// at, if it is set, is called once the sender has written after bytes more.
 	after int64
 	at    func(cut func())
+	// before, if it is set, is called before each of the sender's writes, one at a time.
+	before func()
+	mu     sync.Mutex
 }
 
 func newRig(t *testing.T, paths ...string) *rig {
 	end := func(sends bool) End {
-		order := &wire.CopyOrder{Token: "secret", Id: 7, Sends: sends, Home: sends, Paths: paths, Script: &tuttiv1.Script{Guest: !sends}}
+		order := &wire.CopyOrder{Token: "secret", Id: 7, Sends: sends, Home: sends, Paths: paths}
+		if !sends {
+			order.Partner = 1
+		}
 		return End{Order: order, Dir: t.TempDir(), Umask: 0o022, Progress: func(*wire.CopyReport) {}}
 	}
 	r := &rig{t: t, from: end(true), to: end(false)}
@@ -46,7 +52,7 @@ func newRig(t *testing.T, paths ...string) *rig {
 // comingHome makes it a stage_out.
 func (r *rig) comingHome() *rig {
 	for _, order := range []*wire.CopyOrder{r.from.Order, r.to.Order} {
-		order.Results, order.Home, order.Script.Guest = true, !order.Sends, order.Sends
+		order.Results, order.Home, order.Partner = true, !order.Sends, 1-order.Partner
 	}
 	must(r.t, os.MkdirAll(r.to.Dir, 0o755))
 	return r
@@ -104,7 +110,7 @@ func TestAReceiverNamesNothingOnceItsSenderHasLeftTheTry(t *testing.T) {
 	before := describe(t, r.to.Dir)
 	report := r.against(func(_ context.Context, raw []net.Conn) {
 		conns, err := greetAll(raw, r.from.Order)
-		must(t, err, conns[0].send(&wire.CopyFrame{Listed: &wire.CopyReport{}, Entries: []*wire.CopyFrame_Entry{
+		must(t, err, conns[0].send(nowhere), conns[0].send(&wire.CopyFrame{Listed: true, Entries: []*wire.CopyFrame_Entry{
 			{Mode: uint32(fs.ModeDir | 0o755)}, {Name: []byte("file"), Mode: 0o644}, {Name: []byte("link"), Mode: uint32(fs.ModeSymlink), Target: []byte("file")},
 		}}))
 		time.Sleep(3 * silence)
@@ -118,12 +124,17 @@ func TestAReceiverNamesNothingOnceItsSenderHasLeftTheTry(t *testing.T) {
 	}
 }
 
+// nowhere is the first word of a sender that has one named path, and shares no folder.
+var nowhere = &wire.CopyFrame{Places: &wire.CopyFrame_Places{Inodes: make([]uint64, 2)}}
+
 type countedConn struct {
 	net.Conn
-	count func(int)
+	before func()
+	count  func(int)
 }
 
 func (c countedConn) Write(data []byte) (int, error) {
+	c.before()
 	n, err := c.Conn.Write(data)
 	c.count(n)
 	return n, err
@@ -167,7 +178,7 @@ func (r *rig) against(sender func(context.Context, []net.Conn)) (report *wire.Co
 		mark, reached := r.sent.Load()+r.after, sync.OnceFunc(func() { r.at(cut) })
 		for range Connections {
 			a, b := bufferedPipe()
-			near, far = append(near, countedConn{a, func(n int) {
+			near, far = append(near, countedConn{a, r.beforeWrite, func(n int) {
 				if r.sent.Add(int64(n)) >= mark && r.at != nil {
 					reached()
 				}
@@ -179,6 +190,14 @@ func (r *rig) against(sender func(context.Context, []net.Conn)) (report *wire.Co
 		ends.Wait()
 	})
 	return report
+}
+
+func (r *rig) beforeWrite() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.before != nil {
+		r.before()
+	}
 }
 
 // try also checks that an end which has a verdict has the other's.
@@ -228,7 +247,9 @@ func write(t *testing.T, dir, name string, size int, mode fs.FileMode) {
 func describe(t *testing.T, dir string) map[string]string {
 	all := map[string]string{}
 	must(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && path != dir {
+		if err == nil && strings.HasPrefix(info.Name(), ledgerPrefix) {
+			return filepath.SkipDir
+		} else if err == nil && path != dir {
 			target, _ := os.Readlink(path)
 			var data []byte
 			if info.Mode().IsRegular() {
@@ -271,7 +292,7 @@ func TestAFileThatIsThereAlreadyGetsItsTimeAndMode(t *testing.T) {
 
 func TestAFileThatIsLargerThanTheWindowArrives(t *testing.T) {
 	r := newRig(t, "a")
-	write(t, r.from.Dir, "a", leastWindow+blocksInWant*blockSize+5, 0o644)
+	write(t, r.from.Dir, "a", usualWindow+blocksInWant*blockSize+5, 0o644)
 	r.succeed()
 }
 
@@ -396,7 +417,7 @@ func TestTheResultsThatThereAreComeHome(t *testing.T) {
 	write(t, r.from.Dir, "results/a", 9, 0o755)
 	must(t, os.Symlink(outside, r.from.Dir+"/results/out"), os.Symlink(outside+"/key", r.from.Dir+"/secret"), os.Symlink(r.from.Dir+"/results/a", r.from.Dir+"/results/latest"))
 	report, got := r.try(), describe(t, r.to.Dir)
-	if !strings.Contains(report.Trouble, `"missing"`) || !strings.Contains(report.LeftOut, `"results/out"`) {
+	if !strings.Contains(report.Trouble, `"results/out"`) || !strings.HasSuffix(report.Trouble, "(and 2 more)") || report.Missing {
 		t.Errorf("the copy came to %v", report)
 	}
 	if len(got) != 3 || got["results/a"] != describe(t, r.from.Dir)["results/a"] || !strings.HasSuffix(got["results/latest"], "-a") {
@@ -428,11 +449,11 @@ func TestAFaultySenderWritesNothingOutsideTheNamedPath(t *testing.T) {
 		report := r.against(func(_ context.Context, raw []net.Conn) {
 			conns, err := greetAll(raw, r.from.Order)
 			if err == nil {
-				err = conns[0].send(&wire.CopyFrame{Entries: entries, Listed: &wire.CopyReport{}})
+				err = errors.Join(conns[0].send(nowhere), conns[0].send(&wire.CopyFrame{Entries: entries, Listed: true}))
 			}
 			for frame := (&wire.CopyFrame{}); err == nil && !frame.Report.GetFinished(); {
-				if frame, err = conns[0].receive(); frame.Roll {
-					err = conns[0].send(frame)
+				if frame, err = conns[0].receive(); frame.GetRoll() != nil {
+					err = conns[0].send(&wire.CopyFrame{Roll: &wire.CopyFrame_Roll{}})
 				}
 			}
 			for _, conn := range raw {

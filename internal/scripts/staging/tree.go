@@ -25,12 +25,15 @@ type tree struct {
 // name returns where one of its entries is in root.
 func (t *tree) name(e *wire.CopyFrame_Entry) string { return path.Join(t.top, string(e.Name)) }
 
+// path returns where one of its entries is in the end's folder, as the user knows it.
+func (t *tree) path(e *wire.CopyFrame_Entry) string { return path.Join(t.named, string(e.GetName())) }
+
 // blame gives an error the path of an entry, in place of the name of a system call. All users may read it, so it does not name the folder.
 func (t *tree) blame(verb string, e *wire.CopyFrame_Entry, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("cannot %s %.300q in %s: %w", verb, path.Join(t.named, string(e.GetName())), t.where, bare(err))
+	return fmt.Errorf("cannot %s %.300q in %s: %w", verb, t.path(e), t.where, bare(err))
 }
 
 func bare(err error) error {
@@ -56,7 +59,7 @@ func (e End) unopened(named string) *tree {
 
 var errLeadsOut = errors.New("it is a link that leads out of the working folder")
 
-// resolve follows any links in a named path, as far as that exists. Its owner has chosen it, but a guest's must stay in its folder.
+// resolve follows any links in a named path, as far as that exists. Its owner has chosen it, but at a partner it must stay in its folder.
 func (e End) resolve(dir, named string) (string, error) {
 	dir, err := filepath.EvalSymlinks(dir)
 	if err != nil {
@@ -71,7 +74,7 @@ func (e End) resolve(dir, named string) (string, error) {
 		} else if err != nil {
 			return "", err
 		}
-		if inside, _ := filepath.Rel(dir, resolved); e.Order.Script.GetGuest() && !filepath.IsLocal(inside) {
+		if inside, _ := filepath.Rel(dir, resolved); e.Order.Partner != 0 && !filepath.IsLocal(inside) {
 			return "", errLeadsOut
 		}
 		return filepath.Join(resolved, rest), nil

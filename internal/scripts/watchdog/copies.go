@@ -54,7 +54,7 @@ func (s *Scripts) Copy(order *wire.CopyOrder, answer func(*wire.CopyReport)) {
 func (h *Host) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	c := h.copyingFor(order)
 	if c == nil {
-		return &wire.CopyReport{Token: order.Token}
+		return &wire.CopyReport{Token: order.Token, Far: !order.Home}
 	} else if order.Stop {
 		c.stop(errCopyStopped)
 	}
@@ -65,7 +65,7 @@ func (h *Host) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	report := proto.CloneOf(c.report)
-	report.Token = order.Token
+	report.Token, report.Far = order.Token, !order.Home
 	return report
 }
 
@@ -125,11 +125,14 @@ func (h *Host) keepCopying(ctx context.Context, c *copying) {
 		switch {
 		case err != nil && ctx.Err() == nil:
 			if deaths++; deaths >= mostDeaths {
-				report.Finished, report.Trouble = true, strings.ToValidUTF8("the process that copies keeps failing: "+err.Error(), "?")
+				report.Finished, report.Local, report.Trouble = true, true, strings.ToValidUTF8("the process that copies keeps failing: "+err.Error(), "?")
 			}
+		case !c.order.Home:
+			report = &wire.CopyReport{}
 		case report.Changed != "":
-			changes++
-			judgeChange(report, c.order, changes)
+			if changes++; changes < mostChanges {
+				report.Finished, report.Trouble = false, ""
+			}
 		}
 		if c.tell(report); report.Finished && c.order.Home {
 			close(c.finished)
@@ -140,18 +143,6 @@ func (h *Host) keepCopying(ctx context.Context, c *copying) {
 		order := proto.CloneOf(c.order)
 		order.Stop = true
 		_, _ = runCopier(context.WithoutCancel(ctx), order, nil, nil) // Partial files that stay do no harm.
-	}
-}
-
-// judgeChange has a few more tries follow one in which a file changed. A result that still changes is being written by another job.
-func judgeChange(report *wire.CopyReport, order *wire.CopyOrder, changes int) {
-	switch why := fmt.Sprintf("cannot copy %.300q: it keeps changing", report.Changed); {
-	case changes < mostChanges:
-		report.Finished = false
-	case order.Results:
-		report.LeftOut = strings.TrimSuffix(why+"; "+report.LeftOut, "; ")
-	default:
-		report.Trouble = why
 	}
 }
 

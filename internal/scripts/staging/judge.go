@@ -1,0 +1,137 @@
+package staging
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"tutti/internal/contract/wire"
+)
+
+// An action is what becomes of an incoming file, and of any that has its name.
+type action int
+
+const (
+	// put gives it the name, which is free or has a version that may be replaced.
+	put action = iota
+	// keep finds its bytes under the name already.
+	keep
+	// leave drops it for what has the name.
+	leave
+	// beside gives a result another name, and aside first moves a changed file out of an input's way.
+	beside
+	aside
+	// refuse fails the inputs.
+	refuse
+)
+
+// mostJudgements bounds how often the name may change under one file, in one try.
+const mostJudgements = 3
+
+// yields reports whether a result that its run has not written gives way to what home has.
+func yields(result, found *wire.CopyFrame_Entry) bool {
+	return result.Origin == wire.CopyFrame_ORIGIN_COPIED || result.Origin == wire.CopyFrame_ORIGIN_EARLIER && result.Modified <= found.Modified
+}
+
+// prepare judges a file whose blocks have all come, and has it wait for the roll.
+func (r *receiver) prepare(f *incoming) {
+	err := r.judge(f)
+	if err == nil && (f.action == put || f.action == beside || f.action == aside) {
+		err = f.seal(r.Umask)
+	}
+	if err != nil || f.action == leave {
+		r.conclude(f, err)
+		return
+	}
+	f.close()
+	r.ready <- f
+}
+
+// judge is the one place that decides whether a file may be replaced.
+func (r *receiver) judge(f *incoming) error {
+	if f.judged++; f.judged > mostJudgements {
+		return errChanged
+	}
+	name, before := f.to.name(f.entry), f.found
+	info, err := f.to.root.Lstat(name)
+	switch f.action, f.found = put, nil; {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.IsDir():
+		return syscall.EISDIR
+	}
+	f.found = entryOf(info)
+	sum := sync.OnceValue(func() string {
+		if sum, err := r.sumOf(f.to, name, f.found); err == nil {
+			return string(sum[:])
+		}
+		return "unread"
+	})
+	// Its blocks have been compared already, unless it has changed since or the partial file had some.
+	compared := f.basis == f.to && f.resumed == 0 && f.judged == 1 && isVersion(info, before)
+	switch {
+	case yields(f.entry, f.found):
+		f.action = leave
+	case compared && f.borrows == blocksIn(f.entry.Size), !compared && f.found.Size == f.entry.Size && sum() == string(f.sum[:]):
+		if !r.needsOwnCopy(f, info) {
+			f.action = keep
+		}
+	case r.Order.Results:
+		r.judgeResult(f, sum)
+	default:
+		r.judgeInput(f, sum)
+	}
+	return nil
+}
+
+// needsOwnCopy reports whether a file with the right bytes differs in whether it can be run, and that is not this copy's to change.
+func (r *receiver) needsOwnCopy(f *incoming, info fs.FileInfo) bool {
+	return info.Mode().IsRegular() && !isOwn(info) && info.Mode().Perm()&0o100 != modeOf(f.entry).Perm()&^r.Umask&0o100
+}
+
+// isOwn reports whether a file is this account's, and has no other name.
+func isOwn(info fs.FileInfo) bool {
+	stat := info.Sys().(*syscall.Stat_t)
+	return int(stat.Uid) == os.Geteuid() && stat.Nlink == 1
+}
+
+// judgeResult replaces what was at home when the job's inputs were copied, and what the piece's folder has had.
+func (r *receiver) judgeResult(f *incoming, sum func() string) {
+	crossed := func(other []byte) bool { return string(other) == sum() }
+	if !has(r.list.seen, r.digestOf(f.to.path(f.entry), f.found)) && !slices.ContainsFunc(f.entry.Crossed, crossed) {
+		f.action = beside
+	}
+}
+
+// judgeInput replaces only what has been at some home.
+func (r *receiver) judgeInput(f *incoming, sum func() string) {
+	name := f.to.path(f.entry)
+	hasBeenHome := func(v *version) bool {
+		return (v.Arrived && !v.Beside || !v.Result) && v.Size == f.found.Size && string(v.Sum) == sum()
+	}
+	if slices.ContainsFunc(r.ledger.of(name), hasBeenHome) {
+		return
+	}
+	r.ledger.read()
+	versions := r.ledger.of(name)
+	// An array's tasks share their files. So one that the folder has had already is not put back.
+	delivered := func(v *version) bool {
+		return (v.Arrived || v.Result) && v.Home == r.ledger.home && v.Group == r.ledger.group() && string(v.Sum) == string(f.sum[:])
+	}
+	if slices.ContainsFunc(versions, hasBeenHome) {
+		return
+	} else if slices.ContainsFunc(versions, delivered) {
+		f.action = leave
+	} else if other := r.ledger.awaitedBy(name); other != nil {
+		f.action = refuse
+		f.refusal = fmt.Errorf("it has changed there, and job %d has yet to bring it home: give this job another dir, or fetch that one's results first", other.Job)
+	} else {
+		f.action = aside
+	}
+}
