@@ -43,7 +43,7 @@ func (l copier) Copy(order *wire.CopyOrder, answer func(*wire.CopyReport)) {
 		c = &copying{}
 		all.byToken[order.Token] = c
 	}
-	report := &wire.CopyReport{Token: order.Token}
+	report := &wire.CopyReport{Token: order.Token, Far: !order.Home}
 	switch {
 	case order.Stop:
 		c.farUntil = 0

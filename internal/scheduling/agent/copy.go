@@ -16,7 +16,7 @@ func (a *Agent) copy(order *wire.CopyOrder) {
 		return
 	}
 	a.copier.Copy(order, func(report *wire.CopyReport) {
-		if order.Home && !order.Stop {
+		if !order.Stop {
 			a.send(&wire.FromAgent{Copied: report})
 		}
 	})

@@ -10,7 +10,7 @@ func (b *book) Copy(m *wire.CopyOrder) {
 	}
 	var report *wire.CopyReport
 	b.env.Background(func() { report = machine.Copy(m) }, func() {
-		if (m.Home || report.Trouble != "") && !m.Stop {
+		if report != nil && !m.Stop {
 			b.link.Send(&wire.ToParent{Body: &wire.ToParent_Copied{Copied: report}})
 		}
 	})

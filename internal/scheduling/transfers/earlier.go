@@ -1,11 +1,13 @@
 package transfers
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Table has a row for each user and cluster, which says where the latest inputs went.
@@ -30,7 +32,11 @@ func (q *Queue) remember(t *Transfer) {
 	if len(t.Paths) == 0 {
 		return
 	}
-	latest := &rows.StagedFolders_Folder{Dir: t.Far.Script.Dir, At: int64(q.env.Now())}
+	// The name as it was typed may have a ~ or variables, which only its own job can expand.
+	latest := &rows.StagedFolders_Folder{Dir: cmp.Or(t.Report.Folder, t.Far.Script.Dir), At: int64(q.env.Now())}
+	if len(latest.Dir) > jobspec.MaxPath {
+		return
+	}
 	for _, path := range t.Paths {
 		latest.Paths = append(latest.Paths, digest(path))
 	}

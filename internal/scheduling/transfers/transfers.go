@@ -4,7 +4,8 @@
 // The invariants:
 //  1. Both ends of a running transfer are sent its order once in core.CopyPeriod, if they can be. They stop by themselves without it.
 //  2. Only a report with the token that this leader drew finishes a transfer.
-//  3. No two transfers of one user's results from one cluster write the same path at once, so the later version stays.
+//  3. No two transfers of one user's results from one cluster write the same path at once, or out of their order.
+//  4. A transfer that gets nowhere moves to other machines, and then fails. Only inputs wait for an end that no machine answers for.
 package transfers
 
 import (
@@ -21,9 +22,12 @@ import (
 )
 
 const (
-	// Patience is how long results are tried for while none of their bytes arrive. Each has leastTry all the same.
+	// Patience is how long a transfer is tried for while it gets nowhere. Each has leastTry all the same.
 	Patience = 30 * time.Minute
 	leastTry = 30 * time.Second
+	// It moves after firstMove of that, and then after twice as long each time. It makes mostLocalMoves for machines' own troubles.
+	firstMove      = time.Minute
+	mostLocalMoves = 3
 	// rateMemory is about how far back a rate looks.
 	rateMemory = 5 * time.Second
 )
@@ -58,12 +62,16 @@ type Transfer struct {
 
 	owner   *owner
 	dropped bool
+	// added is by its owner's clock.
+	added time.Duration
 	// The rest is set once it runs.
-	token      string
-	earlier    []string
-	began      core.Time
-	reportedAt core.Time
-	repeat     timers.Timer
+	token                      string
+	earlier                    []string
+	began, progressed, movedAt core.Time
+	moves                      uint32
+	// The home's end last answered at reportedAt, and the other at farAt.
+	reportedAt, farAt core.Time
+	repeat            timers.Timer
 }
 
 // Running reports whether it has had its turn, and has not finished.
@@ -92,18 +100,43 @@ func New(env core.SchedulerEnv, queue *timers.Queue, send Sender) *Queue {
 }
 
 func (q *Queue) begin(t *Transfer) {
+	t.began, t.progressed = q.env.Now(), q.env.Now()
+	q.drawToken(t)
+	q.keepGoing(t)
+}
+
+// drawToken leaves any ends that have the old one to stop by themselves, and to keep their partial files.
+func (q *Queue) drawToken(t *Transfer) {
 	var secret []byte
 	for range 2 {
 		secret = binary.BigEndian.AppendUint64(secret, q.env.Random())
 	}
-	t.token, t.began = fmt.Sprintf("%x", secret), q.env.Now()
+	delete(q.byToken, t.token)
+	t.token, t.movedAt = fmt.Sprintf("%x", secret), q.env.Now()
 	q.byToken[t.token] = t
-	q.keepGoing(t)
+}
+
+func (q *Queue) move(t *Transfer) {
+	t.moves++
+	q.drawToken(t)
+}
+
+// isHopeless counts the time that a transfer has waited behind its owner's stuck ones, but not that behind other users'.
+func (t *Transfer) isHopeless(now core.Time) bool {
+	o := t.owner
+	return now.Sub(t.progressed) >= Patience || t.Results && o.clock(now)-max(o.progressed, t.added) >= Patience && now.Sub(t.began) >= leastTry
 }
 
 func (q *Queue) keepGoing(t *Transfer) {
-	now, err := q.env.Now(), q.order(t, false)
-	if err == nil && t.Results && now.Sub(t.owner.progressed) >= Patience && now.Sub(t.began) >= leastTry {
+	now := q.env.Now()
+	if !t.Results && now.Sub(min(t.reportedAt, t.farAt)) >= core.CopyLease {
+		t.progressed = now
+	}
+	if now.Sub(max(t.progressed, t.movedAt)) >= firstMove<<min(t.moves, 4) {
+		q.move(t)
+	}
+	err := q.order(t, false)
+	if err == nil && t.isHopeless(now) {
 		err = fmt.Errorf("nothing has arrived for %.0f minutes", Patience.Minutes())
 	}
 	if err != nil {
@@ -120,7 +153,7 @@ func (q *Queue) keepGoing(t *Transfer) {
 func (q *Queue) order(t *Transfer, stop bool) error {
 	home := &wire.CopyOrder{
 		Token: t.token, Id: t.ID, Results: t.Results, Owner: t.User, Paths: t.Paths, Stop: stop,
-		Job: t.Job, Array: t.Array, Outputs: t.Outputs, Fetch: t.Fetch,
+		Job: t.Job, Array: t.Array, Outputs: t.Outputs, Fetch: t.Fetch, Moves: t.moves,
 	}
 	far := proto.CloneOf(home)
 	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
@@ -132,20 +165,28 @@ func (q *Queue) order(t *Transfer, stop bool) error {
 	return err
 }
 
-// Hear takes a cluster's report. The far one sends only refusals.
+// Hear takes a cluster's report. The far end can only show that it is there, or refuse.
 func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 	t, now := q.byToken[report.GetToken()], q.env.Now()
-	switch {
-	case t == nil, cluster != t.Home.Cluster && (cluster != t.Far.Cluster || !report.Finished || report.Trouble == ""):
+	if t == nil || cluster != t.Home.Cluster && cluster != t.Far.Cluster {
+		return
+	}
+	switch far := report.Far || cluster != t.Home.Cluster; {
+	case far && (!report.Finished || report.Trouble == ""):
+		t.farAt = now
+		return
+	case report.Finished && report.Local && t.moves < mostLocalMoves:
+		q.move(t)
+		q.keepGoing(t)
 		return
 	case report.Finished:
-		t.owner.progressed = now
+		t.owner.progressed = t.owner.clock(now)
 		q.finish(t, report)
 		return
 	}
 	gain, gap := report.Done-t.Report.GetDone(), now.Sub(t.reportedAt)
-	if gain > 0 {
-		t.owner.progressed = now
+	if gain > 0 || report.Steps > t.Report.GetSteps() {
+		t.progressed, t.owner.progressed = now, t.owner.clock(now)
 	}
 	if gain >= 0 && gap > 0 && t.Connected(now) {
 		weight := min(gap.Seconds()/rateMemory.Seconds(), 1)

@@ -2,6 +2,7 @@ package transfers
 
 import (
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
@@ -33,8 +34,22 @@ type owner struct {
 	// count leaves out those that have been dropped, which stay in waiting until they are met.
 	count  int
 	inLine bool
-	// progressed is when bytes of any last arrived, or the first was added.
-	progressed core.Time
+	// Its clock runs only while some are running: it was at ran when the first of those began, at since.
+	ran   time.Duration
+	since core.Time
+	// progressed is when any last got somewhere, by that clock.
+	progressed time.Duration
+}
+
+func (o *owner) clock(now core.Time) time.Duration {
+	if len(o.running) == 0 {
+		return o.ran
+	}
+	return o.ran + now.Sub(o.since)
+}
+
+func (o *owner) setRunning(now core.Time, running []*Transfer) {
+	o.ran, o.since, o.running = o.clock(now), now, running
 }
 
 // Add has a transfer begin in its turn.
@@ -45,10 +60,10 @@ func (q *Queue) Add(t *Transfer) {
 	}
 	r := q.routes[name]
 	if r.byUser[t.User] == nil {
-		r.byUser[t.User] = &owner{route: r, progressed: q.env.Now()}
+		r.byUser[t.User] = &owner{route: r}
 	}
 	t.owner = r.byUser[t.User]
-	t.owner.waiting = append(t.owner.waiting, t)
+	t.added, t.owner.waiting = t.owner.clock(q.env.Now()), append(t.owner.waiting, t)
 	t.owner.count++
 	q.lineUp(t.owner)
 }
@@ -56,7 +71,7 @@ func (q *Queue) Add(t *Transfer) {
 func (q *Queue) leave(t *Transfer) {
 	o := t.owner
 	if i := slices.Index(o.running, t); i >= 0 {
-		o.running = slices.Delete(o.running, i, i+1)
+		o.setRunning(q.env.Now(), slices.Delete(o.running, i, i+1))
 		o.route.running--
 	}
 	if o.count--; o.count == 0 {
@@ -81,7 +96,8 @@ func (q *Queue) giveTurns(r *route) {
 		r.line, o.inLine = r.line[1:], false
 		if t := q.takeNext(o); t != nil {
 			r.running++
-			o.running, o.inLine, r.line = append(o.running, t), true, append(r.line, o)
+			o.setRunning(q.env.Now(), append(o.running, t))
+			o.inLine, r.line = true, append(r.line, o)
 			q.begin(t)
 		}
 	}
@@ -91,7 +107,7 @@ func (q *Queue) giveTurns(r *route) {
 func (q *Queue) takeNext(o *owner) *Transfer {
 	for i := 0; i < min(len(o.waiting), lookAhead) && len(o.running) < mostOfUser; {
 		t := o.waiting[i]
-		if !t.dropped && q.mustWait(t) {
+		if !t.dropped && q.mustWait(t, o.waiting[:i]) {
 			i++
 			continue
 		}
@@ -105,17 +121,18 @@ func (q *Queue) takeNext(o *owner) *Transfer {
 
 // mustWait keeps the third invariant. It also lets one of an ensemble's members go first, so that the rest find their
 // bytes at the cluster. It notes where they may.
-func (q *Queue) mustWait(t *Transfer) bool {
-	paths := t.Paths
-	if !t.Results {
-		t.earlier, paths = q.recall(t)
-	}
-	return slices.ContainsFunc(t.owner.running, func(other *Transfer) bool {
-		if t.Results {
-			return other.Home.Script.Dir == t.Home.Script.Dir && slices.ContainsFunc(paths, func(a string) bool {
+func (q *Queue) mustWait(t *Transfer, ahead []*Transfer) bool {
+	if t.Results {
+		meets := func(other *Transfer) bool {
+			return other.Home.Script.Dir == t.Home.Script.Dir && slices.ContainsFunc(t.Paths, func(a string) bool {
 				return slices.ContainsFunc(other.Paths, func(b string) bool { return jobspec.Overlap(a, b) })
 			})
 		}
-		return slices.ContainsFunc(paths, func(a string) bool { return slices.Contains(other.Paths, a) })
+		return slices.ContainsFunc(t.owner.running, meets) || slices.ContainsFunc(ahead, meets)
+	}
+	var unsent []string
+	t.earlier, unsent = q.recall(t)
+	return slices.ContainsFunc(t.owner.running, func(other *Transfer) bool {
+		return slices.ContainsFunc(unsent, func(a string) bool { return slices.Contains(other.Paths, a) })
 	})
 }

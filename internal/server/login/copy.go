@@ -26,11 +26,12 @@ type ordered struct {
 }
 
 // Copy implements bridge.Machine. The folder of submission is on the bridge's side of the login.
+// It returns nil while the login node is out of reach.
 func (m *Machine) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	if order.Home {
 		return m.Local.Copy(order)
 	} else if order.Owner != m.Owner {
-		return &wire.CopyReport{Token: order.Token, Finished: true, Trouble: "the account on that cluster's login node is another user's"}
+		return &wire.CopyReport{Token: order.Token, Far: true, Finished: true, Trouble: "the account on that cluster's login node is another user's"}
 	}
 	m.copies.mu.Lock()
 	if m.copies.orders == nil {
@@ -39,8 +40,13 @@ func (m *Machine) Copy(order *wire.CopyOrder) *wire.CopyReport {
 	maps.DeleteFunc(m.copies.orders, func(_ string, o ordered) bool { return time.Since(o.at) > core.CopyLease })
 	m.copies.orders[order.Token] = ordered{order, time.Now()}
 	m.copies.mu.Unlock()
-	_, _ = m.call(copyMethod, order.Owner, order) // The order is repeated, and only the home's end reports.
-	return &wire.CopyReport{Token: order.Token}
+	said, err := m.call(copyMethod, order.Owner, order)
+	report := &wire.CopyReport{}
+	if err != nil || proto.Unmarshal(said.Message, report) != nil {
+		return nil // The order is repeated.
+	}
+	report.Token, report.Far = order.Token, true
+	return report
 }
 
 // Expects reports whether a call is one that the login node has lately been told to make.
@@ -59,9 +65,11 @@ func (m *Machine) Expects(passage *wire.Passage) bool {
 
 // copy is the login node's side.
 func (s *server) copy(message []byte) answer {
-	if order := (&wire.CopyOrder{}); proto.Unmarshal(message, order) == nil {
-		order.Owner = s.account.Name
-		s.host.Copy(order)
+	order := &wire.CopyOrder{}
+	if err := proto.Unmarshal(message, order); err != nil {
+		return answer{Trouble: err.Error()}
 	}
-	return answer{}
+	order.Owner = s.account.Name
+	report, _ := proto.Marshal(s.host.Copy(order)) // Its text is valid.
+	return answer{Message: report}
 }
