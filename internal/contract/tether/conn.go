@@ -27,8 +27,8 @@ const (
 	beat, silence = time.Second, 4 * time.Second
 	// farewell is how long Close waits to hear that the other end has all.
 	farewell = time.Second
-	// last is the length of the frame that ends a stream.
-	last = math.MaxUint32
+	// last is the length of the frame that ends a stream, and abort that of one that makes it fail.
+	last, abort = math.MaxUint32, largestFrame + 1
 )
 
 var errFraming = errors.New("the other end broke the protocol")
@@ -144,6 +144,12 @@ func (c *Conn) carry(ctx context.Context, wire net.Conn) error {
 	defer context.AfterFunc(ctx, func() { wire.Close() })()
 	in := bufio.NewReaderSize(patientReader{wire}, largestFrame)
 	next, err := c.resume(wire, in)
+	if errors.Is(err, errFraming) {
+		// The other end's own counts may fit, and it would then call again for ever. It hangs up once it has read this.
+		_, _ = wire.Write(header{Length: abort}.appendTo(nil))
+		defer time.AfterFunc(silence, func() { wire.Close() }).Stop()
+		_, _ = io.Copy(io.Discard, in)
+	}
 	if err != nil {
 		return err
 	}
