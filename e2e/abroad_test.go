@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"os"
@@ -35,14 +34,13 @@ func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys .
 
 // facilityOf takes its program too, as in launch.Options.
 func facilityOf(t *testing.T, binary, name, cluster string, ahead time.Duration, keys ...string) *facility {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
 	text := fmt.Sprintf("name = %q\n[[account]]\nname = \"guests\"\n[[cluster]]\nname = %q\n%[3]s\n[[cluster.nodes]]\nnames = \"%[2]s[1-4]\"\ncpus = 4\nmemory = \"8G\"\n", name, cluster, strings.Join(keys, "\n"))
 	// A guest's account must be able to reach its folder.
-	s := &site{T: t, ctx: ctx, work: must(os.MkdirTemp("", "tutti-guest-"))(t)} //nolint:usetesting // as above
-	t.Cleanup(func() { check(t, os.RemoveAll(s.work)) })
-	check(t, os.Chmod(s.work, 0o777))
-	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: binary, Test: true, WallOffset: ahead}))(t)
+	work := must(os.MkdirTemp("", "tutti-guest-"))(t) //nolint:usetesting // as above
+	t.Cleanup(func() { check(t, os.RemoveAll(work)) })
+	check(t, os.Chmod(work, 0o777))
+	s := emptySite(t, 3*time.Minute, work)
+	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: keepIfFailed(t, t.TempDir()), SiteFile: writeFile(t, "site.toml", text), Binary: binary, Test: true, WallOffset: ahead}))(t)
 	f := &facility{site: s, name: name, ahead: ahead}
 	t.Cleanup(func() {
 		crashes := s.Crashes()

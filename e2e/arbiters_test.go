@@ -13,6 +13,7 @@ const withArbiters = "# with arbiters\n"
 
 // The site does not live as long as the long fence takes.
 func TestAJobOnAMachineThatIsCutOffRunsAgainOnceItsArbitersShowThatItHasStopped(t *testing.T) {
+	t.Parallel()
 	for name, relays := range map[string]string{"direct": "", "relayed": "agents_per_relay = 2\n"} {
 		t.Run(name, func(t *testing.T) {
 			const key = "nodes_per_agent = 1\n"

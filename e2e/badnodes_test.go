@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,9 +20,8 @@ import (
 // newSiteWithBadNode has an agent for each node, and runs one of ash's under a command, in which $WORK is the scripts' folder.
 func newSiteWithBadNode(t *testing.T, agent int, under string) *site {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	s := &site{T: t, ctx: ctx, work: t.TempDir(), binary: filepath.Join(t.TempDir(), "tutti")}
+	s := emptySite(t, 3*time.Minute, t.TempDir())
+	s.binary = filepath.Join(t.TempDir(), "tutti")
 	under = fmt.Sprintf("export WORK=%q; exec %s", s.work, under)
 	if said, err := exec.Command("sh", "-c", under+" true").CombinedOutput(); err != nil {
 		t.Skipf("%v: %s", err, said)
@@ -98,6 +96,7 @@ func TestAFolderThatItsOwnerMadeOnMostNodesDrainsNoOther(t *testing.T) {
 }
 
 func TestAJobThatRunsOnlyOnceIsNotLostToTheBadNodeThatItFinds(t *testing.T) {
+	t.Parallel()
 	for _, bad := range []int{1, 2} {
 		for _, scripts := range [][]string{{"srun true && echo >>ran"}, {"srun true && echo >>ran", "sleep 1"}} {
 			t.Run(fmt.Sprintf("node %d of %d pieces", bad, len(scripts)), func(t *testing.T) {
@@ -126,6 +125,7 @@ func TestAJobThatRunsOnlyOnceLeavesASlowNodeBeforeItBegins(t *testing.T) {
 }
 
 func TestAJobThatRunsOnlyOnceWaitsForASlowNodeThatHasNoSpare(t *testing.T) {
+	t.Parallel()
 	for name, scripts := range map[string][]string{"workflow": {"touch ran", "touch ran"}, "ordinary": {"touch ran"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteWithBadNode(t, 1, withSlowDisk)

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -29,16 +28,20 @@ type bridgedSite struct {
 
 func startSlurm(t *testing.T, name string, settings ...string) *slurmlocal.Cluster {
 	check(t, slurmlocal.Check())
+	awaitSlot(t)
 	c := must(slurmlocal.Start(t.Context(), name, 3, settings...))(t)
-	t.Cleanup(func() { check(t, c.Stop()) })
+	t.Cleanup(func() {
+		if t.Failed() {
+			keep(t, filepath.Dir(c.Conf))
+		}
+		check(t, c.Stop())
+	})
 	return c
 }
 
 // emptyBridgedSite has nothing running yet.
 func emptyBridgedSite(t *testing.T) *bridgedSite {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	t.Cleanup(cancel)
-	return &bridgedSite{site: &site{T: t, ctx: ctx, work: openFolder(t)}, slurms: map[int]*slurmlocal.Cluster{}}
+	return &bridgedSite{site: emptySite(t, 5*time.Minute, openFolder(t)), slurms: map[int]*slurmlocal.Cluster{}}
 }
 
 // table returns a Slurm cluster's part of the site file.

@@ -44,6 +44,7 @@ func (s *site) wantLogs(id uint64, pieces int, want string) {
 }
 
 func TestEachSchedulersRestoreStopsItsScriptsWithTheirGraceAndRunsThemAgainOnceAsked(t *testing.T) {
+	t.Parallel()
 	for _, group := range []string{"ash", "parent"} {
 		t.Run(group, func(t *testing.T) {
 			sh, s := newOperatedSite(t, smallSite)
@@ -144,6 +145,7 @@ func TestTheKeyOfAJobThatARestoredClusterLacksMakesNoSecondJob(t *testing.T) {
 }
 
 func TestAScriptThatExitsWithZeroInARestoresGraceIsHeldThoughItWasReleased(t *testing.T) {
+	t.Parallel()
 	const finishes = `trap 'echo > told$TUTTI_JOB_ID; until [ -e released ]; do sleep 0.1; done; exit 0' TERM; echo began >> log$TUTTI_JOB_ID-$TUTTI_PIECE; sleep 999 & wait`
 	for group, scripts := range map[string][]string{"ash": {finishes}, "parent": {finishes, finishes}} {
 		t.Run(group, func(t *testing.T) {

@@ -3,7 +3,9 @@ package e2e
 import (
 	"context"
 	"os"
+	"os/exec"
 	"strings"
+	"testing"
 	"time"
 
 	"tutti/client"
@@ -42,4 +44,21 @@ func (s *site) showEnd(name, path string) {
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	s.Logf("the end of %s:\n%s", name, strings.Join(lines[max(0, len(lines)-mostLines):], "\n"))
+}
+
+// keepIfFailed has a folder copied if the test fails, once all that is started after this call has been stopped.
+func keepIfFailed(t *testing.T, dir string) string {
+	t.Cleanup(func() {
+		if t.Failed() {
+			keep(t, dir)
+		}
+	})
+	return dir
+}
+
+// keep copies a folder to one that outlasts the test. It leaves out large files, such as programs and bulk data.
+func keep(t *testing.T, dir string) {
+	kept := must(os.MkdirTemp("", "tutti-failed-"))(t) //nolint:usetesting // It must not be removed.
+	said, _ := exec.Command("find", dir, "-type", "f", "-size", "-32M", "-exec", "cp", "--parents", "--preserve=timestamps", "-t", kept, "{}", "+").CombinedOutput()
+	t.Logf("%s is kept in %s. %s", dir, kept, said)
 }

@@ -123,6 +123,7 @@ func TestRetryAfterALostReplyMakesOneJob(t *testing.T) {
 
 // A leader that is this new does not hand over, so only its followers can carry the start.
 func TestLeaderThatKeepsOnlyItsFollowersCostsNoStart(t *testing.T) {
+	t.Parallel()
 	for name, group := range map[string]int{"parent": parent, "cluster": ash} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,9 +17,7 @@ import (
 // newSiteWithPrograms gives each cluster of a site file some keys. Each program is a script of that name, which runs in the scripts' folder.
 func newSiteWithPrograms(t *testing.T, text, keys string, programs map[string]string) *site {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	s := &site{T: t, ctx: ctx, work: t.TempDir()}
+	s := emptySite(t, 3*time.Minute, t.TempDir())
 	for name, script := range programs {
 		path := filepath.Join(s.work, name)
 		// A file that this process had open for writing could be busy in one of its forks.

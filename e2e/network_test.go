@@ -35,11 +35,9 @@ func newNetwork(t *testing.T) *network {
 	if os.Getenv(insideName) == "" {
 		t.Parallel()
 		again := exec.Command(must(os.Executable())(t), "-test.v", "-test.run=^"+strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^")+"$")
-		again.Env, again.SysProcAttr = append(os.Environ(), insideName+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-		output, err := again.CombinedOutput()
-		if t.Logf("%s", output); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
-			t.Errorf("in its own network, it did not pass: %v", err)
-		}
+		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+		again.Args = append(again.Args, "-test.parallel="+testFlag("parallel"))
+		runAgain(t, again, insideName+"=1")
 		return nil
 	}
 	n := &network{T: t, hosts: map[string]networkHost{}}

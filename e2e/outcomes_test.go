@@ -11,6 +11,7 @@ import (
 )
 
 func TestAScriptThatOutlastsAnotherNodesAgentHasCompletedOnlyIfTheNodeLives(t *testing.T) {
+	t.Parallel()
 	for name, dies := range map[string]bool{"its agent is killed": false, "its machine dies": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteFrom(t, machines("20s"))
@@ -93,6 +94,7 @@ func TestAHetjobThatEndedInTimeCompletesThoughItsWatchdogIsPausedPastTheLimit(t 
 }
 
 func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *testing.T) {
+	t.Parallel()
 	// The task names its node, and the process there that stands by.
 	const task = ` sh -c 'echo $SLURMD_NODENAME $(cut -d" " -f4 /proc/$PPID/stat)' >named; mv named other; until [ -e end ]; do sleep 0.1; done`
 	for kind, submit := range map[string]func(*site) uint64{

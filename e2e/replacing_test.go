@@ -15,6 +15,7 @@ import (
 )
 
 func TestASchedulersMachineIsReplacedByOneWithAnotherAddress(t *testing.T) {
+	t.Parallel()
 	for _, number := range []int{1, 3} {
 		t.Run(fmt.Sprint("replica ", number), func(t *testing.T) {
 			sh, s := newOperatedSite(t, smallSite)

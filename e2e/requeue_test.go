@@ -53,6 +53,7 @@ func (s *site) restartsOnce(id uint64, files ...string) {
 }
 
 func TestAWorkflowWhoseStartWasGivenUpHasNotRunBefore(t *testing.T) {
+	t.Parallel()
 	for name, hetjob := range map[string]bool{"workflow": false, "hetjob": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
@@ -74,6 +75,7 @@ func TestAWorkflowWhoseStartWasGivenUpHasNotRunBefore(t *testing.T) {
 
 // The script's agent gets its order too late, while the job's other agent has begun to stand by.
 func TestAJobWhoseScriptCouldNotStartHasNotRunBefore(t *testing.T) {
+	t.Parallel()
 	for name, array := range map[string]*tuttiv1.Array{"job": nil, "task": {Indices: "7"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

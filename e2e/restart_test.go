@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,13 +22,10 @@ import (
 // stop and start its processes may.
 func newOperatedSite(t *testing.T, text string) (*shell, *site) {
 	t.Parallel()
-	sh := newShell(t)
+	s, sh := emptySite(t, 3*time.Minute, t.TempDir()), newShell(t)
+	keepIfFailed(t, sh.home)
 	sh.up("--site", writeFile(t, "site.toml", text))
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	s := &site{T: t, ctx: ctx, work: t.TempDir(), Site: &launch.Site{
-		Config: must(sitefile.Parse("site.toml", []byte(text)))(t), Folder: folder.Folder(filepath.Join(sh.home, ".tutti")),
-	}}
+	s.Site = &launch.Site{Config: must(sitefile.Parse("site.toml", []byte(text)))(t), Folder: folder.Folder(filepath.Join(sh.home, ".tutti"))}
 	s.client = s.open(s.Folder.Credential())
 	return sh, s
 }

@@ -68,6 +68,7 @@ const (
 )
 
 func TestTheSignalBeforeTheLimitReachesWhomSlurmsDoes(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ script, signal, want string }{
 		"steps":             {plainHeader + listeners(plainStep), "USR1@592", "ash1 ash2 ash3 ash4"},
 		"script":            {plainHeader + listeners(plainStep), "B:USR1@592", "script"},
@@ -84,6 +85,7 @@ func TestTheSignalBeforeTheLimitReachesWhomSlurmsDoes(t *testing.T) {
 }
 
 func TestAUsersSignalReachesWhomSlurmsDoes(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		script, command, want string
 		ready                 int

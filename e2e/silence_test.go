@@ -116,6 +116,7 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 }
 
 func TestAScriptThatFailsForWantOfADeadMachineIsRequeued(t *testing.T) {
+	t.Parallel()
 	for name, waits := range map[string]string{"in srun": "wait $!", "at once": "until [ -e fail ]; do sleep 0.1; done; exit 1"} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteFrom(t, machines("8s"))
@@ -135,6 +136,7 @@ func TestAScriptThatFailsForWantOfADeadMachineIsRequeued(t *testing.T) {
 }
 
 func TestAScriptThatCompletesWhileItIsCutOffRunsOnce(t *testing.T) {
+	t.Parallel()
 	const script = signs + "until [ -e end ]; do sleep 0.1; done"
 	for name, c := range map[string]struct {
 		nodeTimeout string

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"flag"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +27,9 @@ func TestMain(m *testing.M) {
 	}
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-test.") {
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	if flag.Parse(); os.Getenv(apartName) != "" && os.Getenv(insideApartName) == "" && testFlag("list") == "" {
+		log.Fatal(runApart())
 	}
 	os.Exit(m.Run())
 }
@@ -95,11 +100,17 @@ func newSiteFrom(t *testing.T, text string) *site { return newSiteFor(t, text, 3
 
 func newSiteFor(t *testing.T, text string, life time.Duration) *site {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), life)
-	t.Cleanup(cancel)
-	s := &site{T: t, ctx: ctx, work: t.TempDir()}
+	s := emptySite(t, life, t.TempDir())
 	s.up(text)
 	return s
+}
+
+// emptySite has nothing running yet.
+func emptySite(t *testing.T, life time.Duration, work string) *site {
+	awaitSlot(t)
+	ctx, cancel := context.WithTimeout(t.Context(), life)
+	t.Cleanup(cancel)
+	return &site{T: t, ctx: ctx, work: keepIfFailed(t, work)}
 }
 
 // up starts the site of this file, until the test ends.
@@ -107,7 +118,7 @@ func (s *site) up(text string) {
 	t := s.T
 	// A test that shortens the node timeout looks at a lost attempt, whose fence must not pass while it does.
 	longFence := strings.Contains(text, "node_timeout") && !strings.Contains(text, withArbiters)
-	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: s.binary, Test: true, NoArbiters: longFence}))(t)
+	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: keepIfFailed(t, t.TempDir()), SiteFile: writeFile(t, "site.toml", text), Binary: s.binary, Test: true, NoArbiters: longFence}))(t)
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())

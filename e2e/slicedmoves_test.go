@@ -26,6 +26,7 @@ func TestAMachineThatWasRemovedUnderAJobIsNotPutBackSliced(t *testing.T) {
 }
 
 func TestAMachineThatMovesAndIsSlicedAnewStaysDrained(t *testing.T) {
+	t.Parallel()
 	for _, verb := range []string{"grow", "restart"} {
 		t.Run(verb, func(t *testing.T) {
 			sh, _ := newOperatedSite(t, besideBirch1(wholeAsh2, ""))
@@ -42,6 +43,7 @@ func TestAMachineThatMovesAndIsSlicedAnewStaysDrained(t *testing.T) {
 }
 
 func TestAWindowKeepsAMachineFromMovingHoweverItIsSliced(t *testing.T) {
+	t.Parallel()
 	for name, was := range map[string]string{"whole": wholeAsh2, "sliced": slicedAsh2} {
 		t.Run(name, func(t *testing.T) {
 			sh, _ := newOperatedSite(t, besideBirch1(was, ""))

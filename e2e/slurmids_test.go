@@ -16,6 +16,7 @@ import (
 // The owner has jobs of a real Slurm under the ids with which short ones would begin. Each script then
 // reaches that Slurm's commands, in one of the ways that Tutti cannot prevent.
 func TestABridgelessSitesScriptsReachNoJobOfARealSlurm(t *testing.T) {
+	t.Parallel()
 	bin := filepath.Dir(must(exec.LookPath("srun"))(t))
 	for name, script := range map[string]string{
 		"its own PATH":     "PATH=" + bin + "; srun -N1 -n1 --overlap touch ran",

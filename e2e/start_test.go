@@ -56,6 +56,7 @@ func TestStartMovesEarlierWhenAJobEndsEarly(t *testing.T) {
 }
 
 func TestLosingALeaderJustBeforeTCostsNoStart(t *testing.T) {
+	t.Parallel()
 	for name, group := range map[string]int{"parent": parent, "child": birch} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

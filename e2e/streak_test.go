@@ -98,6 +98,7 @@ func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {
 }
 
 func TestAnArrayShunsTwoNodesOnWhichItsTasksFail(t *testing.T) {
+	t.Parallel()
 	for name, options := range map[string]string{"both in use": "", "one excluded": "--exclude=ash4"} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteFrom(t, machinesSite)

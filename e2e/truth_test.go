@@ -35,6 +35,7 @@ func TestOutputIsNotThatOfARecentLocalFile(t *testing.T) {
 }
 
 func TestReportsOfAJobThatIsCancelledAfterRequeues(t *testing.T) {
+	t.Parallel()
 	for pieces := 1; pieces <= 2; pieces++ {
 		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
 			s := newSite(t)

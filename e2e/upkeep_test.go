@@ -58,6 +58,7 @@ func TestAPromiseThatAWindowBreaksIsMadeAgainForAfterIt(t *testing.T) {
 
 // The workflow has its nodes from 2 s before its start.
 func TestNothingStartsOnNodesAfterTheCommandThatClosesThem(t *testing.T) {
+	t.Parallel()
 	for _, command := range [][]string{{"drain", "ash1"}, {"maintenance", "add", "now", "--cluster", "ash", "--from", "+1s", "--for", "1h"}} {
 		t.Run(command[0], func(t *testing.T) {
 			t.Parallel()
