@@ -93,11 +93,13 @@ func (m *mouth) open() (*session, error) {
 	due := time.Now().Add(usualMeeting)
 	m.watch(opening, m.to, func() time.Duration { return time.Since(due) })
 	for since := time.Now(); ; {
+		asked := time.Now()
 		s, err := m.meet()
 		if errors.Is(err, errNotRunning) {
 			done()
 		}
-		if errors.Is(err, tether.ErrNoAnswer) {
+		// Only prompt answers show an absence. A slow one may be from a machine that has stalled, and forgotten the call.
+		if time.Since(asked) >= tether.FirstPatience {
 			since = time.Now()
 		}
 		if err == nil || time.Since(since) > absence || !rest(m.life, since) {
