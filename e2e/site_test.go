@@ -171,6 +171,16 @@ func (s *site) eventually(what string, done func() bool) time.Time {
 	return time.Now()
 }
 
+// stays checks for a while that something remains true. A slow machine cannot fail it.
+func (s *site) stays(length time.Duration, what string, holds func() bool) {
+	s.Helper()
+	for since := time.Now(); time.Since(since) < length; time.Sleep(25 * time.Millisecond) {
+		if !holds() {
+			s.Fatalf("it is no longer true that %s", what)
+		}
+	}
+}
+
 func (s *site) await(id uint64, what string, done func(*tuttiv1.Job) bool) (job *tuttiv1.Job) {
 	s.Helper()
 	s.eventually(what, func() bool {
