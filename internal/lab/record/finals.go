@@ -37,11 +37,12 @@ func (b *Builder) ReadFinals(ask Asker) error {
 				b.Final(task.line.ID, j.State)
 				continue
 			}
-			b.Name(trace.IDOf(j), cmp.Or(j.ArrayId, j.Id))
+			id := b.idOf(j)
+			b.Name(id, cmp.Or(j.ArrayId, j.Id))
 			if j.ArrayId == 0 {
-				b.Final(trace.IDOf(j), j.State)
+				b.Final(id, j.State)
 			} else if j.ArrayId != j.Id {
-				b.Final(trace.TaskName(trace.IDOf(j), int(j.ArrayIndex)), j.State)
+				b.Final(trace.TaskName(id, int(j.ArrayIndex)), j.State)
 			}
 		}
 	}
@@ -55,6 +56,14 @@ func (b *Builder) ReadFinals(ask Asker) error {
 	jobs, err := ask.Get(slices.DeleteFunc(b.numbers(), func(number uint64) bool { return read[number] }))
 	note(jobs)
 	return err
+}
+
+// idOf goes by a singleton's number, since one that a restore has lost lacks its comment, and has another job's name.
+func (b *Builder) idOf(j *tuttiv1.Summary) string {
+	if own := b.numbered[j.Id]; own != nil && j.User != "" && j.ArrayId == 0 && j.Name != "" && own.line.Singleton == j.Name {
+		return own.line.ID
+	}
+	return trace.IDOf(j)
 }
 
 // orphan returns the task that a job is, if a restore has rebuilt it and lost its array.
