@@ -127,8 +127,8 @@ func (s service) Follow(ctx context.Context, r *tuttiv1.EventsRequest, stream tu
 			return err
 		}
 		if len(page.Events) > 0 || time.Since(sent) >= quietAfter {
-			if err := s.credential.Revoked.Check(visitOf(ctx).caller); err != nil {
-				return connect.NewError(connect.CodeUnauthenticated, err.Error())
+			if err := visitOf(ctx).refusal(); err != nil {
+				return err
 			} else if err := stream.Send(page); err != nil {
 				return err
 			}

@@ -21,6 +21,7 @@ const (
 	userHeader       = "Tutti-User"
 	adminHeader      = "Tutti-Admin"
 	generationHeader = "Tutti-Generation"
+	expiresHeader    = "Tutti-Expires"
 )
 
 const (
@@ -51,6 +52,7 @@ func (g *Gateway) newForwarders() []*httputil.ReverseProxy {
 				r.Out.Header.Set(userHeader, url.QueryEscape(caller.User))
 				r.Out.Header.Set(adminHeader, strconv.FormatBool(caller.Admin))
 				r.Out.Header.Set(generationHeader, strconv.FormatUint(caller.Generation, 10))
+				r.Out.Header.Set(expiresHeader, r.In.TLS.PeerCertificates[0].NotAfter.Format(time.RFC3339))
 			},
 			ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 				g.refuse(w, r, connect.Errorf(connect.CodeUnavailable, "the leader at %s did not answer: %v", address, err))
@@ -64,6 +66,14 @@ func forwardedCaller(header http.Header) pki.Identity {
 	user, _ := url.QueryUnescape(header.Get(userHeader)) // An error leaves no user.
 	generation, _ := strconv.ParseUint(header.Get(generationHeader), 10, 64)
 	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true", Generation: generation}
+}
+
+// forwardedExpiry returns pki.ErrExpired or nil.
+func forwardedExpiry(header http.Header) error {
+	if expires, err := time.Parse(time.RFC3339, header.Get(expiresHeader)); err == nil && time.Now().After(expires) {
+		return pki.ErrExpired
+	}
+	return nil
 }
 
 func isCall(r *http.Request) bool {

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,8 @@ type visit struct {
 	caller pki.Identity
 	// over ends once the response has been written, or will never be.
 	over context.Context
+	// refusal authenticates the caller again, whose credential may be revoked or expire while a stream lasts.
+	refusal func() error
 }
 
 type visitKey struct{}
@@ -157,6 +160,10 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer end()
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	v.refusal = func() error {
+		_, _, err := g.authenticate(r)
+		return err
+	}
 	if isCall(r) && !isStream(r) {
 		w = impatientWriter{w, readerPatience}
 	}
@@ -204,7 +211,7 @@ func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded 
 	if forwarded {
 		// A follower that forwards a call may not have heard what this replica has.
 		caller = forwardedCaller(r.Header)
-		err = g.credential.Revoked.Check(caller)
+		err = cmp.Or(g.credential.Revoked.Check(caller), forwardedExpiry(r.Header))
 	}
 	switch {
 	case errors.Is(err, pki.ErrRevoked), errors.Is(err, pki.ErrExpired):
