@@ -28,6 +28,8 @@ func (p *Parent) Measure(gauge core.Gauge) {
 	gauge("jobs", float64(p.counts[tuttiv1.State_STATE_PROMISED]), "promised")
 	gauge("jobs", float64(p.counts[tuttiv1.State_STATE_RUNNING]), "running")
 	for _, l := range p.links {
-		gauge.Flag("cluster_linked", l.open, l.cluster.Name)
+		if !p.partners.Gone(l.cluster.Group) {
+			gauge.Flag("cluster_linked", l.open, l.cluster.Name)
+		}
 	}
 }

@@ -23,6 +23,15 @@ func GroupsIn(value []byte) (groups []int32, _ error) {
 // guests there, and may never open the link again.
 func (d *Desk) Withdrawn(group int) bool {
 	r := d.remotes[group]
-	return r != nil && r.clock.measured != 0 &&
-		!slices.ContainsFunc(r.row.Terms.GetClusters(), func(c *tuttiv1.Terms_Cluster) bool { return c.Name == r.name })
+	return r != nil && r.clock.measured != 0 && !r.offered()
+}
+
+// Gone reports whether a cluster is a partner's to which no link is expected, since the offer or the partnership has ended.
+func (d *Desk) Gone(group int) bool {
+	r := d.remotes[group]
+	return r != nil && (r.ended() || !r.offered())
+}
+
+func (r *remote) offered() bool {
+	return slices.ContainsFunc(r.row.Terms.GetClusters(), func(c *tuttiv1.Terms_Cluster) bool { return c.Name == r.name })
 }
