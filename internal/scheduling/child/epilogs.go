@@ -31,10 +31,12 @@ type epilogDebt struct {
 
 // MayRunEpilogs implements fleet.EpilogHost.
 func (e *epilogs) MayRunEpilogs(job uint64) (exitCode int32, may bool) {
-	if e.lobby.Predates(job) && !e.oldWorkHasStopped() {
+	// Only the parent can tell a workflow from before a restore, and it gives such a one no leave while a fence stands.
+	debt := e.debts[job]
+	if cleared := debt != nil && debt.leave != nil && !e.state.Closed; !cleared && e.lobby.Predates(job) && !e.oldWorkHasStopped() {
 		return 0, false
 	}
-	if debt := e.debts[job]; debt != nil {
+	if debt != nil {
 		return debt.leave.GetExitCode(), debt.leave != nil || !e.link.Up() && e.hasStoppedEverywhere(job)
 	}
 	return 0, core.GroupOf(job) != core.ParentGroup

@@ -69,6 +69,9 @@ func (l *Lobby) Predates(id uint64) bool {
 	return l.HasFence() && (core.GroupOf(id) != l.group || l.fence.covers(id))
 }
 
+// Knows reports whether there is any record of a job.
+func (l *Lobby) Knows(id uint64) bool { return l.ownerOf(id) != "" }
+
 // NoteDead takes an admin's word that some agents' machines run nothing.
 func (l *Lobby) NoteDead(agents []int32) {
 	if row := l.fence.row; row != nil {

@@ -66,6 +66,9 @@ func (l *Lobby) toSignal(named uint64, unfinished []uint64) (running []uint64, _
 		case job.Backlogged:
 			return nil, connect.Errorf(connect.CodeResourceExhausted, "job %d has had too many signals to keep more for its nodes that are out of touch", id)
 		case !job.Begun:
+		case Outdated(job.Ticket, job.Attempt):
+			// Its nodes may have had signals that the rows lack, and would take the next for a repeat.
+			return nil, connect.Errorf(connect.CodeFailedPrecondition, "job %d is being stopped after a restore, so no signal can reach it", id)
 		case job.Started != 0, id != named && now >= job.Due.Add(core.StartWindow+core.MaxClockError):
 			running = append(running, id)
 		case now >= job.Due:

@@ -181,6 +181,8 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 		d.overBy = w.overBy(r.site.Policy.NodeTimeout)
 	}
 	switch {
+	case r.fencedOn(job, d.row.Groups):
+		until = poll
 	case d.overBy != 0 && r.env.Now() >= d.overBy && (w != nil || dying != nil && len(dying.Groups) > 0):
 		rests = true
 	case w != nil && w.row.Stage == rows.ParentProgress_STAGE_STOPPING, dying != nil && len(dying.Groups) > 0:
@@ -197,7 +199,7 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 	case dying != nil:
 		rests, until = !r.mayBeHidden(job, dyingForLobby(dying), dying.Forgetful), poll
 	default:
-		rests, until = !slices.ContainsFunc(r.links, func(l *link) bool { return l.mayRunOld(job) && !l.remote() }), poll
+		rests, until = !slices.ContainsFunc(r.links, func(l *link) bool { return !l.remote() && r.mayHideOn(l, job) }), poll
 	}
 	if rests {
 		return true, core.Never
@@ -206,6 +208,11 @@ func (r *runner) rests(d *epilogDebt) (rests bool, until core.Time) {
 		until = min(until, d.overBy)
 	}
 	return false, until
+}
+
+// mayHideOn reports whether a restore may hide a script of a job that is not live. One that the backup lacks may be on any cluster.
+func (r *runner) mayHideOn(l *link, job uint64) bool {
+	return l.mayRunOld(job) || r.fencedOn(job, []int32{l.number()}) && !r.lobby.Knows(job)
 }
 
 // overBy returns when the time limit has surely ended all of an attempt that has had go, though some of it is out of touch, or else zero.
