@@ -26,7 +26,7 @@ process, on open connections too. NAME may also be the file of one of them. "tut
 credential" can issue a new credential in the same name.
 
 It holds the jobs that a user owns, or has submitted for others as an admin, until an
-admin releases them. Those that are running go on, and it lists them.
+admin releases them. Those that are running go on, and are held if they are requeued.
 
 It succeeds only if every replica confirms. Without a name, it asks them all again.
 Run it where the site was created, because it needs that folder's authority.pem.`,
@@ -60,11 +60,11 @@ Run it where the site was created, because it needs that folder's authority.pem.
 		if !*unlisted {
 			strangers = checkIssued(dir, names, holders)
 		}
-		err = revoke(cmd, dir, s, authority, holders)
-		if !*keep {
-			err = errors.Join(err, holdJobsOf(cmd, authority, holders))
+		if *keep {
+			return errors.Join(revoke(cmd, dir, s, authority, holders, authority.Revoke), strangers)
 		}
-		return errors.Join(err, strangers)
+		err = revoke(cmd, dir, s, authority, holders, authority.RevokeAndHold)
+		return errors.Join(err, listJobsOf(cmd, authority, holders), strangers)
 	}
 	return cmd
 }
@@ -106,7 +106,7 @@ func findHolder(s *site.Site, authority *pki.Authority, name string, process boo
 	return credential.Identity, err
 }
 
-func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.Authority, holders []pki.Identity) error {
+func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.Authority, holders []pki.Identity, sign func(pki.Identity) error) error {
 	caller, err := admin.For(authority)
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 	replicas := caller.Replicas()
 	failures := caller.Exchange(cmd.Context(), authority.Revoked, replicas)
 	for _, holder := range holders {
-		if err := authority.Revoke(holder); err != nil {
+		if err := sign(holder); err != nil {
 			return err
 		}
 	}

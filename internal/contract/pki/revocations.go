@@ -39,7 +39,11 @@ func holderOf(r *wire.Revocation) holder {
 }
 
 func signed(r *wire.Revocation) []byte {
-	return fmt.Appendf(nil, "tutti revocation %q %d %d %d %d", r.User, r.Group, r.Agent, r.Replica, r.Generation)
+	text := fmt.Appendf(nil, "tutti revocation %q %d %d %d %d", r.User, r.Group, r.Agent, r.Replica, r.Generation)
+	if r.Holds != nil {
+		text = fmt.Appendf(text, " %d", *r.Holds)
+	}
+	return text
 }
 
 // Revocations is the highest generation that is known for each holder. It only
@@ -57,11 +61,13 @@ func newRevocations(authority *x509.Certificate) *Revocations {
 	return &Revocations{authority: authority, latest: map[holder]*wire.Revocation{}}
 }
 
-func (r *Revocations) generation(h holder) uint64 {
+func (r *Revocations) of(h holder) *wire.Revocation {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.latest[h].GetGeneration()
+	return r.latest[h]
 }
+
+func (r *Revocations) generation(h holder) uint64 { return r.of(h).GetGeneration() }
 
 // Check returns ErrRevoked or nil.
 func (r *Revocations) Check(id Identity) error {
@@ -156,18 +162,9 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 	return r.Merge(others.All)
 }
 
-// UsersSince returns the users who have been revoked since Encode returned an earlier list.
-func (r *Revocations) UsersSince(earlier []byte) (map[string]bool, error) {
-	was, users := newRevocations(r.authority), map[string]bool{}
-	if _, err := was.MergeEncoded(earlier); err != nil {
-		return nil, err
-	}
-	for _, each := range r.All() {
-		if each.User != "" && each.Generation > was.generation(holderOf(each)) {
-			users[each.User] = true
-		}
-	}
-	return users, nil
+// Only returns the revocations of an earlier Encode, without any others.
+func (r *Revocations) Only(text []byte) ([]*wire.Revocation, error) {
+	return newRevocations(r.authority).MergeEncoded(text)
 }
 
 // A revocation raises the high half of a generation, and a replacement the low half. So a revocation
@@ -183,17 +180,27 @@ func (id Identity) RevokedAt() int64 {
 }
 
 // Revoke ends every credential that has been issued to a user or a process so far.
-func (a *Authority) Revoke(id Identity) error {
-	return a.revoke(id, raise(uint32(max(id.Generation, a.Revoked.generation(id.holder()))>>halfBits))<<halfBits)
+func (a *Authority) Revoke(id Identity) error { return a.revoke(id, a.nextGeneration(id), false) }
+
+// RevokeAndHold is Revoke that also has each scheduler hold a user's jobs, whenever it hears of that.
+func (a *Authority) RevokeAndHold(id Identity) error { return a.revoke(id, a.nextGeneration(id), true) }
+
+func (a *Authority) nextGeneration(id Identity) uint64 {
+	return raise(uint32(max(id.Generation, a.Revoked.generation(id.holder()))>>halfBits)) << halfBits
 }
 
-func (a *Authority) revoke(id Identity, generation uint64) (err error) {
+func (a *Authority) revoke(id Identity, generation uint64, holds bool) (err error) {
 	if id.holder() == (holder{}) {
 		return errNoIdentity
 	}
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
 		Generation: generation,
+	}
+	if id.IsUser() && holds {
+		r.Holds = &generation
+	} else if id.IsUser() {
+		r.Holds = new(a.Revoked.of(id.holder()).HoldsUpTo())
 	}
 	digest := sha256.Sum256(signed(r))
 	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {

@@ -115,7 +115,9 @@ type Ticket struct {
 	// Retries counts the attempts that were requeued for the job's retry_on.
 	Retries int32 `protobuf:"varint,8300,opt,name=retries,proto3" json:"retries,omitempty"`
 	// Inputs is set until the job's stage_in has been copied. It is the id of the first of those transfers.
-	Inputs        uint64 `protobuf:"fixed64,5800,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	Inputs uint64 `protobuf:"fixed64,5800,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	// Unannounced is set from when a restore holds the job until a leader has put that in its history and events.
+	Unannounced   bool `protobuf:"varint,6900,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Ticket) GetInputs() uint64 {
 		return x.Inputs
 	}
 	return 0
+}
+
+func (x *Ticket) GetUnannounced() bool {
+	if x != nil {
+		return x.Unannounced
+	}
+	return false
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -1034,12 +1043,67 @@ func (x *LobbyMark) GetProgress() uint64 {
 	return 0
 }
 
+// LobbyRevocations says for which revocations a scheduler has held jobs. It is saved with those holds, so no backup has one without the other.
+type LobbyRevocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Held has the generation of each user's latest.
+	Held map[string]uint64 `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Upgraded is set once held has those for which a release before format 9 held the jobs.
+	Upgraded      bool `protobuf:"varint,2,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyRevocations) Reset() {
+	*x = LobbyRevocations{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyRevocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyRevocations) ProtoMessage() {}
+
+func (x *LobbyRevocations) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyRevocations.ProtoReflect.Descriptor instead.
+func (*LobbyRevocations) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LobbyRevocations) GetHeld() map[string]uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *LobbyRevocations) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
+}
+
 var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xd4\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xf7\x04\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1058,7 +1122,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\x12\x1b\n" +
 	"\bdetached\x18\xf2\x01 \x01(\bR\bdetached\x12\x19\n" +
 	"\aretries\x18\xec@ \x01(\x05R\aretries\x12\x17\n" +
-	"\x06inputs\x18\xa8- \x01(\x06R\x06inputs\"o\n" +
+	"\x06inputs\x18\xa8- \x01(\x06R\x06inputs\x12!\n" +
+	"\vunannounced\x18\xf45 \x01(\bR\vunannounced\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
@@ -1132,7 +1197,13 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\anoticed\x18\x03 \x01(\x03R\anoticed\x12\x16\n" +
 	"\x06unheld\x18\x04 \x01(\x04R\x06unheld\x12\x1a\n" +
-	"\bprogress\x18\x05 \x01(\x04R\bprogressB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\bprogress\x18\x05 \x01(\x04R\bprogress\"\xa3\x01\n" +
+	"\x10LobbyRevocations\x12:\n" +
+	"\x04held\x18\x01 \x03(\v2&.tutti.rows.LobbyRevocations.HeldEntryR\x04held\x12\x1a\n" +
+	"\bupgraded\x18\x02 \x01(\bR\bupgraded\x1a7\n" +
+	"\tHeldEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_lobby_proto_rawDescOnce sync.Once
@@ -1147,7 +1218,7 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_rows_lobby_proto_goTypes = []any{
 	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
 	(*Ticket)(nil),                // 1: tutti.rows.Ticket
@@ -1160,33 +1231,36 @@ var file_tutti_rows_lobby_proto_goTypes = []any{
 	(*Swept)(nil),                 // 8: tutti.rows.Swept
 	(*Tally)(nil),                 // 9: tutti.rows.Tally
 	(*LobbyMark)(nil),             // 10: tutti.rows.LobbyMark
-	(tuttiv1.Cause)(0),            // 11: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil),    // 12: tutti.v1.Dependency
-	(*tuttiv1.Dependencies)(nil),  // 13: tutti.v1.Dependencies
-	(tuttiv1.State)(0),            // 14: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 15: tutti.v1.ChangeRequest
+	(*LobbyRevocations)(nil),      // 11: tutti.rows.LobbyRevocations
+	nil,                           // 12: tutti.rows.LobbyRevocations.HeldEntry
+	(tuttiv1.Cause)(0),            // 13: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 14: tutti.v1.Dependency
+	(*tuttiv1.Dependencies)(nil),  // 15: tutti.v1.Dependencies
+	(tuttiv1.State)(0),            // 16: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 17: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	11, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	12, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	11, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	11, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	13, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
+	13, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	14, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	13, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	13, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	15, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
 	2,  // 5: tutti.rows.Ticket.recall:type_name -> tutti.rows.Recall
-	11, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
-	12, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	13, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
+	14, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
 	9,  // 8: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
 	5,  // 9: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
 	0,  // 10: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
 	6,  // 11: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	11, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	14, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	15, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	16, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	17, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	12, // 15: tutti.rows.LobbyRevocations.held:type_name -> tutti.rows.LobbyRevocations.HeldEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -1202,7 +1276,7 @@ func file_tutti_rows_lobby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

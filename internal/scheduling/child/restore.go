@@ -36,7 +36,6 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 		row.Preparation, row.Restored = nil, row.Until != 0
 		if !jobspec.Finished(row.State) {
 			row.Ticket = r.Ticket(row.Id, row.Ticket, row.Attempt, row.Restored, row.Spec.GetNoRequeue())
-			r.SetApartIfRevoked(row.Ticket, row.Spec)
 		}
 		if !row.Restored {
 			row.Attempt++

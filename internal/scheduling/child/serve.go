@@ -33,6 +33,9 @@ func (c *Child) Serve(call *core.Call) {
 		err = c.serveUpdate(call, request)
 	case *tuttiv1.SignalRequest:
 		err = c.serveSignal(call, request)
+	case *wire.Revocations:
+		c.lobby.HearRevocations()
+		c.env.Reply(call, request, nil)
 	case *wire.Visit:
 		c.book.Visit(request)
 		c.env.Reply(call, &tuttiv1.VisitResponse{}, nil)

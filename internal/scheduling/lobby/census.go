@@ -7,6 +7,8 @@ import "tutti/internal/contract/rows"
 type census struct {
 	// heldInSeat may also have tasks that no longer are.
 	heldInSeat []uint64
+	// unannounced may likewise have jobs whose hold has since been announced.
+	unannounced []uint64
 	// dependents are the jobs that have unmet dependencies.
 	dependents map[uint64]bool
 	// inside counts each array's tasks that have been let in.
@@ -21,6 +23,9 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 	}
 	if t.GetOutside() == heldInSeat {
 		l.census.heldInSeat = append(l.census.heldInSeat, id)
+	}
+	if t.GetUnannounced() {
+		l.census.unannounced = append(l.census.unannounced, id)
 	}
 	l.census.count(t, 1)
 }

@@ -69,6 +69,8 @@ type Host interface {
 	WholeWeight() int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
+	// SubmittedBy returns the admin who submitted an unfinished job in its owner's name, if one did.
+	SubmittedBy(id uint64) string
 	// HadScript reports whether such a job had one of its own.
 	HadScript(id uint64) bool
 	// Unheard returns, in any order, some ids among which are the finished jobs whose charges may yet be corrected.
@@ -193,6 +195,7 @@ type Lobby struct {
 	fence   restoreFence
 	setback setback
 	barred  barredKeys
+	revoked revocations
 
 	deadlines deadlines
 	census    census
@@ -280,11 +283,13 @@ func (l *Lobby) Start() {
 	for _, id := range l.census.heldInSeat {
 		l.timers.Set(new(timers.Timer), l.env.Now(), func() { l.Unfenced(id) })
 	}
+	l.announceRestore(l.census.unannounced)
 	l.census = census{}
 	l.countGrowth()
 	l.resumeSweeps()
 	l.startFence()
 	l.resumeSetback()
+	l.HearRevocations()
 	l.startInquest()
 	l.startNotices()
 	l.History.Start(l.host.LastID())

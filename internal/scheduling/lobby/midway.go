@@ -21,7 +21,7 @@ func (s *sweep) hasChanged() bool { return s.done > len(s.refused) }
 // Stays reports whether a sweep that is not complete names a job or its array, or it is behind a restore's
 // fence. The job keeps its place and any promise, and must get no new start.
 func (l *Lobby) Stays(id uint64) bool {
-	if l.BehindFence(id) != "" || l.mayHaveGoneBack(id) {
+	if l.BehindFence(id) != "" || l.mayHaveGoneBack(id) || l.awaitsRevocation(id) {
 		return true
 	}
 	if len(l.sweeps.all) == 0 {

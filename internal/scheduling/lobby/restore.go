@@ -2,12 +2,14 @@ package lobby
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/history"
 )
 
@@ -29,15 +31,6 @@ type Restoration struct {
 	Alone bool
 	// MachinesAreOff is an admin's word that nothing from before the restore is running.
 	MachinesAreOff bool
-	// Revoked has the users whose credentials have been revoked since the backup.
-	Revoked map[string]bool
-}
-
-// SetApartIfRevoked follows Ticket. The backup lacks the hold that the revocation put on such a user's jobs, which may be a thief's.
-func (r Restoration) SetApartIfRevoked(t *rows.Ticket, spec *tuttiv1.JobSpec) {
-	if r.Revoked[spec.GetUser()] || r.Revoked[spec.GetSubmittedBy()] {
-		SetApart(t, "the credential of its owner or submitter has been revoked since the backup that was restored")
-	}
 }
 
 // Ticket returns what an unfinished job's ticket, which may be nil, becomes. The attempt is its next, unless it has begun.
@@ -59,12 +52,29 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, attempt uint32, begun, 
 		SetApart(t, "it had been started before the restore")
 	}
 	if !begun {
+		t.Unannounced = t.Hold == 0 || t.Unannounced
 		t.Hold = cmp.Or(t.Hold, t.Restored)
 		if t.Array != 0 {
 			t.Outside = cmp.Or(t.Outside, tuttiv1.Cause_CAUSE_THROTTLE)
 		}
 	}
 	return t
+}
+
+// announceRestore tells of the holds that a restore made while no scheduler ran.
+func (l *Lobby) announceRestore(ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	l.inSlices(new(timers.Timer), slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint64) {
+		if job, ok := l.changeable(id); ok && job.Ticket.GetUnannounced() {
+			t := revised(job.Ticket)
+			if t.Unannounced = false; t.Hold != 0 {
+				l.host.Note(id, "held after a restore")
+			}
+			l.host.SetTicket(id, t)
+		}
+	}, func() {})
 }
 
 // SetApart turns a restore's hold into one that is not released with all the others.

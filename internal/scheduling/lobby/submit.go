@@ -130,7 +130,7 @@ func (l *Lobby) ticketFor(id uint64, spec *tuttiv1.JobSpec) *rows.Ticket {
 	}
 	ticket := &rows.Ticket{After: l.firstAfter(id, spec), KeepWaiting: spec.KeepWaiting}
 	if spec.Held {
-		ticket.Hold = tuttiv1.Cause_CAUSE_HELD
+		ticket.Hold = holdBy(spec.SubmittedBy == "")
 	}
 	return ticket
 }

@@ -102,6 +102,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(), Unseen: t.GetUnseen(),
 		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
-		Retries: t.GetRetries(), Inputs: t.GetInputs(),
+		Retries: t.GetRetries(), Inputs: t.GetInputs(), Unannounced: t.GetUnannounced(),
 	}
 }

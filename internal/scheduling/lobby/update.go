@@ -77,10 +77,16 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 		return nil
 	case !*request.Held:
 		return tuttiv1.Cause_CAUSE_UNSPECIFIED.Enum()
-	case byOwner:
-		return tuttiv1.Cause_CAUSE_HELD.Enum()
 	}
-	return tuttiv1.Cause_CAUSE_HELD_BY_ADMIN.Enum()
+	return holdBy(byOwner).Enum()
+}
+
+// holdBy returns a person's hold. Anyone but the owner is an admin.
+func holdBy(owner bool) tuttiv1.Cause {
+	if owner {
+		return tuttiv1.Cause_CAUSE_HELD
+	}
+	return tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
 }
 
 // change applies to an unfinished job what of c is news to it. Its array then needs filling.

@@ -115,6 +115,7 @@ func (l *Lobby) HoldAsRestored(id uint64, cause string, apart bool) {
 		return
 	}
 	t := Restoration{}.Ticket(id, job.Ticket, job.Attempt, job.Begun, job.NoRequeue)
+	t.Unannounced = false
 	if t.Outside = job.Ticket.GetOutside(); apart { // Its seat is counted as it is given up.
 		SetApart(t, cause)
 	}

@@ -51,7 +51,6 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		row := &rows.ParentSubmission{}
 		err = proto.Unmarshal(value, row)
 		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin(), NoRequeue: row.Spec.GetNoRequeue()}
-		spec.User, spec.SubmittedBy = row.Spec.GetUser(), row.Spec.GetSubmittedBy()
 		for _, piece := range row.Spec.GetPieces() {
 			piece.Script, piece.Or, spec.Pieces = nil, nil, append(spec.Pieces, piece)
 		}
@@ -62,7 +61,6 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 			return nil, false, err
 		}
 		p.restoreProgress(row, r)
-		r.SetApartIfRevoked(row.Ticket, p.specs[row.Job])
 		if spec := p.specs[row.Job]; spec.GetBook() && core.TimeOf(spec.Begin) <= p.Now {
 			// A release would fail it, though it may well have completed.
 			lobby.SetApart(row.Ticket, "its start had passed when the site was restored from a backup")

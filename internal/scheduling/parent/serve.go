@@ -29,6 +29,9 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.update(call, request)
 	case *tuttiv1.SignalRequest:
 		err = p.signal(call, request)
+	case *wire.Revocations:
+		p.lobby.HearRevocations()
+		p.env.Reply(call, request, nil)
 	case *wire.Visit:
 		err = p.passVisit(call, request)
 	case *wire.Passage:

@@ -125,6 +125,9 @@ func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
 	if sender, ok := scheduler.(interface{ DeliverWith(lobby.Deliverer) }); ok && d.Site.Notices.Set() {
 		sender.DeliverWith(d.deliverer(env))
 	}
+	if holder, ok := scheduler.(revocationsFollower); ok {
+		holder.FollowRevocations(d.credential.Revoked.All)
+	}
 	return scheduler
 }
 

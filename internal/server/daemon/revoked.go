@@ -7,8 +7,10 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/wire"
 )
 
 func (d *daemon) checkOwnCredential() error {
@@ -34,6 +36,15 @@ func (d *daemon) learned() {
 	if err := d.checkOwnCredential(); err != nil {
 		d.stop(err)
 	}
+	// A scheduler that starts later looks for itself.
+	if life := d.life.Load(); life != nil {
+		go life.ask(&wire.Revocations{}, make(chan func() proto.Message, 1))
+	}
+}
+
+// A revocationsFollower is a scheduler that has jobs of its own.
+type revocationsFollower interface {
+	FollowRevocations(all func() []*wire.Revocation)
 }
 
 // serveRevocations takes some revocations, and answers with all that are on its disk.

@@ -42,8 +42,8 @@ type Backup struct {
 	underway map[uint64]bool
 	// ended is a lobby.Restoration's.
 	ended map[uint64]bool
-	// revoked is the site's present list, once Admit has seen it.
-	revoked *pki.Revocations
+	// revoked has those of the backup, once Admit has checked them.
+	revoked []*wire.Revocation
 	// was is the site as it was, and nodeTimeout that site's, once Site has read it.
 	was         *site.Site
 	nodeTimeout time.Duration
@@ -183,8 +183,9 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 			"put in later ones, or move both away to take the backup's")
 	}
 	s.Succeed(was)
-	b.revoked = authority.Revoked
-	_, err = authority.Revoked.MergeEncoded(b.Revocations)
+	if b.revoked, err = authority.Revoked.Only(b.Revocations); err == nil {
+		_, err = authority.Revoked.Merge(b.revoked)
+	}
 	return err
 }
 
@@ -204,12 +205,6 @@ func (b *Backup) Seed(config replica.Config) error {
 		restore = takingDrains(drains, charging(arrears, restore))
 	}
 	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone, MachinesAreOff: b.MachinesAreOff}
-	if b.revoked != nil {
-		var err error
-		if restoration.Revoked, err = b.revoked.UsersSince(b.Revocations); err != nil {
-			return err
-		}
-	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
@@ -223,8 +218,9 @@ func (b *Backup) Seed(config replica.Config) error {
 			}
 			return save(kept)
 		}
-		// A scheduler that had no job yet may have no counter. One that has replaces this.
-		if err := take([]*wire.RowChange{{Key: []byte(counter)}}); err != nil {
+		// A scheduler that had no job yet may have no counter. One that has replaces this, and likewise its record of revocations.
+		revoked, err := lobby.RestoredRevocations(b.revoked)
+		if err := cmp.Or(err, take([]*wire.RowChange{{Key: []byte(counter)}, {Key: []byte(lobby.RevocationsKey), Value: revoked}})); err != nil {
 			return err
 		}
 		if err := b.read(group, take); err != nil {

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/upkeep/folder"
+)
+
+// withEpilogOnBirch returns the small site with such a program, which is given a job's id.
+func withEpilogOnBirch(t *testing.T, program string) string {
+	path := filepath.Join(t.TempDir(), "epilog")
+	check(t, os.WriteFile(path, []byte("#!/bin/sh\n"+program+"\n"), 0o700))
+	return strings.Replace(smallSite, `name = "birch"`, fmt.Sprintf("name = 'birch'\nepilog = %q", path), 1)
+}
+
+// backUpOnceAgentsAreKnown has the backup say where they all run.
+func (s *site) backUpOnceAgentsAreKnown(sh *shell) {
+	s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	sh.run(0, "backup", "site.zip")
+}
+
+func TestNoEpilogRunsWhileAWorkflowThatTheBackupLacksIsSaving(t *testing.T) {
+	work := t.TempDir()
+	sh, s := newOperatedSite(t, withEpilogOnBirch(t, "[ -e "+work+"/log ] && echo epilog >> "+work+"/log; exit 0"))
+	s.work = work
+	s.backUpOnceAgentsAreKnown(sh)
+	spec := s.spec(1, time.Hour, "trap 'sleep 4; echo saved >> log; exit 1' TERM; echo began >> log; sleep 600 & wait", "sleep 600")
+	spec.Grace = new(60.0)
+	s.running(spec)
+	s.read("log")
+	time.Sleep(3 * time.Second) // The leases grow.
+	for name := range s.pids() {
+		s.terminate(name)
+	}
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.wantLog("began", "saved", "epilog")
+}
+
+func TestANewWorkflowsEpilogDoesNotWaitForTheMachinesFromBeforeARestore(t *testing.T) {
+	sh, s := newOperatedSite(t, withEpilogOnBirch(t, "true"))
+	s.backUpOnceAgentsAreKnown(sh)
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip", "--dir", "moved")
+	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
+	sh.run(0, "up", "--dir", "moved")
+	s.client = s.open(folder.Folder(filepath.Join(sh.home, "moved")).Credential())
+	for range 3 {
+		s.finish(s.submit(s.spec(4, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	}
+}
+
+func TestASignalIsRefusedWhileARestoreStopsItsJob(t *testing.T) {
+	for group, pieces := range map[string]int{"ash": 1, "parent": 2} {
+		t.Run(group, func(t *testing.T) {
+			sh, s := newOperatedSite(t, smallSite)
+			const script = "trap 'echo yes > stopping' TERM; trap : USR1; echo yes > began$TUTTI_PIECE; until [ -e end ]; do sleep 0.05; done; exit 1"
+			spec := s.spec(1, time.Hour, []string{script, script}[:pieces]...)
+			spec.Grace = new(120.0)
+			id := s.running(spec).Summary.Id
+			s.read(fmt.Sprint("began", pieces-1))
+			sh.run(0, "backup", "site.zip")
+			s.restoreAlone(sh, group)
+			s.read("stopping")
+			sh.shows(sh.run(1, "signal", "USR1", fmt.Sprint(id)), "being stopped after a restore")
+			s.touch("end")
+		})
+	}
+}
+
+func TestARestoresHoldsAreEventsOnce(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	ids := []uint64{s.submit(tomorrows("ash")).Id, s.submit(tomorrows("ash", "birch")).Id}
+	sh.run(0, "backup", "site.zip")
+	sh.restoreWhole()
+	holds := func() int { return strings.Count(sh.run(0, "events", "--json"), `"held"`) }
+	s.eventually("the events", func() bool { return holds() >= len(ids) })
+	sh.run(0, "restart")
+	if s.heldAfterRestore(ids...); holds() != len(ids) {
+		t.Errorf("two holds gave these events:\n%s", sh.run(0, "events"))
+	}
+}

@@ -1,0 +1,131 @@
+package lobby
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A revocation puts an admin's hold on every unfinished job that its user owns or has submitted. A thief's jobs look like the
+// owner's, so none is cancelled. Each scheduler does that for itself, for any revocation that its rows lack. So the hold
+// does not depend on who was in reach of the command, and comes again after a restore or a loss of data.
+
+// RevocationsKey names the LobbyRevocations row.
+var RevocationsKey = core.TextKey(markTable, "revoked")
+
+// revoker is who such a hold is from.
+const revoker = "an admin, who revoked the credential of its owner or submitter"
+
+type revocations struct {
+	// all is nil where there are no credentials.
+	all func() []*wire.Revocation
+	// users has those whose jobs are being held, and row is to be saved after that.
+	users map[string]bool
+	row   *rows.LobbyRevocations
+	pause timers.Timer
+}
+
+// FollowRevocations must be called before Start. HearRevocations must then be called whenever there are more.
+func (l *Lobby) FollowRevocations(all func() []*wire.Revocation) { l.revoked.all = all }
+
+// RestoredRevocations returns the row for a backup that has none, from the list that it was taken with.
+func RestoredRevocations(all []*wire.Revocation) ([]byte, error) {
+	return proto.Marshal(upgraded(&rows.LobbyRevocations{}, all))
+}
+
+// upgraded notes, once, the revocations for which the command itself held the jobs.
+func upgraded(row *rows.LobbyRevocations, all []*wire.Revocation) *rows.LobbyRevocations {
+	if row.Held == nil {
+		row.Held = map[string]uint64{}
+	}
+	for _, r := range all {
+		if !row.Upgraded && r.User != "" && r.Holds == nil {
+			row.Held[r.User] = r.Generation
+		}
+	}
+	row.Upgraded = true
+	return row
+}
+
+// HearRevocations holds the jobs of the users who have been revoked since it last did.
+func (l *Lobby) HearRevocations() {
+	r := &l.revoked
+	if r.all == nil {
+		return
+	}
+	all, saved := r.all(), &rows.LobbyRevocations{}
+	l.env.Get(RevocationsKey, saved)
+	r.row, r.users = upgraded(proto.CloneOf(saved), all), map[string]bool{}
+	for _, each := range all {
+		if each.User != "" && each.HoldsUpTo() > r.row.Held[each.User] {
+			r.row.Held[each.User], r.users[each.User] = each.HoldsUpTo(), true
+		}
+	}
+	if len(r.users) > 0 {
+		ids := slices.Concat(l.host.LiveIDs(), slices.Sorted(maps.Keys(l.arrays)))
+		l.inSlices(&r.pause, ids, l.holdIfRevoked, func() {
+			l.env.Put(RevocationsKey, r.row)
+			r.users = nil
+			l.host.Resume()
+		})
+	} else if !maps.Equal(r.row.Held, saved.Held) {
+		l.env.Put(RevocationsKey, r.row)
+	}
+}
+
+// awaitsRevocation reports whether a job is about to be held for one.
+func (l *Lobby) awaitsRevocation(id uint64) bool {
+	if len(l.revoked.users) == 0 {
+		return false
+	}
+	job, ok := l.changeable(id)
+	return ok && (l.revoked.users[job.User] || l.revoked.users[l.host.SubmittedBy(id)])
+}
+
+// holdIfRevoked takes a job, or an array, which may have tasks that are yet to be made.
+func (l *Lobby) holdIfRevoked(id uint64) {
+	hold := &rows.Change{By: revoker, Admin: true, Hold: tuttiv1.Cause_CAUSE_HELD_BY_ADMIN.Enum()}
+	if a := l.arrays[id]; a != nil {
+		if spec := l.outlineOf(a); l.revoked.users[spec.User] || l.revoked.users[spec.SubmittedBy] {
+			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: hold})
+		}
+		return
+	}
+	switch job, _ := l.host.Live(id); {
+	case !l.awaitsRevocation(id) || holdOn(job.Ticket) == *hold.Hold:
+	case job.Begun:
+		t, was := revised(job.Ticket), job.Ticket.GetRecall()
+		t.Recall = &rows.Recall{Attempt: was.GetAttempt(), By: was.GetBy(), Heeded: was.GetHeeded(), Hold: *hold.Hold}
+		l.host.Note(id, "to be held, if it is requeued, by "+revoker)
+		l.host.SetTicket(id, t)
+	default:
+		l.change(id, hold)
+		if a := l.arrays[job.Ticket.GetArray()]; a != nil {
+			l.fillSoon(a)
+		}
+	}
+}
+
+// inSlices visits some ids over as many batches as that takes, and then calls done. It replaces any such work on the same timer.
+func (l *Lobby) inSlices(pause *timers.Timer, ids []uint64, visit func(id uint64), done func()) {
+	var next func()
+	next = func() {
+		n := min(len(ids), jobsPerBatch)
+		for _, id := range ids[:n] {
+			visit(id)
+		}
+		if ids = ids[n:]; len(ids) > 0 {
+			l.timers.Set(pause, l.env.Now().Add(endsPause), next)
+		} else {
+			done()
+		}
+	}
+	l.timers.Set(pause, l.env.Now(), next)
+}
