@@ -86,3 +86,35 @@ func TestARestoresHoldsAreEventsOnce(t *testing.T) {
 		t.Errorf("two holds gave these events:\n%s", sh.run(0, "events"))
 	}
 }
+
+func TestReleasingAllThatARestoreHoldsWaitsToHearOfDependentsElsewhere(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	producer := s.running(s.spec(1, time.Minute, untilEnd)).Summary.Id
+	next := simulated(1, time.Hour, "birch")
+	next.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: producer}}
+	consumer := s.submit(next).Id
+	sh.run(0, "backup", "site.zip")
+	s.touch("end")
+	s.await(consumer, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	s.loseDisks("ash")
+	sh.run(0, "restore", "--group", "ash", "site.zip")
+	for number := range 3 {
+		s.terminate(fmt.Sprint("birch-replica-", number+1))
+	}
+	for number := range 3 {
+		replica := sh.command("replica", "ash", fmt.Sprint(number+1))
+		check(t, replica.Start())
+		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+	}
+	s.heldAfterRestore(producer)
+
+	// That is what the command sends once it has listed the job.
+	release := &tuttiv1.ChangeRequest{Ids: []uint64{producer}, Held: new(false), OnlyRestored: true}
+	if err := s.client.Change(s.ctx, time.Second, release).Err(); err == nil {
+		t.Fatal("it was released while birch was away")
+	}
+	sh.run(0, "up")
+	if err := s.client.Change(s.ctx, time.Minute, release).Err(); err == nil || !strings.Contains(err.Error(), "has ended since the backup") {
+		t.Fatalf("once birch was back, the release gave %v", err)
+	}
+}

@@ -4826,6 +4826,9 @@ type ChangeRequest struct {
 	Limit      *float64 `protobuf:"fixed64,10,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	FreeTurn   bool     `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
 	Rerun      bool     `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// OnlyRestored goes with a release, which then ends no hold but a restore's. The call is unavailable until a
+	// scheduler that was restored alone has heard from the others which of its jobs have ended since the backup.
+	OnlyRestored bool `protobuf:"varint,690,opt,name=only_restored,json=onlyRestored,proto3" json:"only_restored,omitempty"`
 	// A cancel in two rounds names one job of each other scheduler, and has a digest that all of them get alike. If its second
 	// round does not come, its jobs get no start until those have been asked. It is then made if any of them has made it.
 	Others        []uint64 `protobuf:"varint,550,rep,packed,name=others,proto3" json:"others,omitempty"`
@@ -4944,6 +4947,13 @@ func (x *ChangeRequest) GetFreeTurn() bool {
 func (x *ChangeRequest) GetRerun() bool {
 	if x != nil {
 		return x.Rerun
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetOnlyRestored() bool {
+	if x != nil {
+		return x.OnlyRestored
 	}
 	return false
 }
@@ -8761,7 +8771,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06_limit\"Q\n" +
 	"\x0eUpdateResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\x06R\bproposal\"\xf1\x03\n" +
+	"\bproposal\x18\x02 \x01(\x06R\bproposal\"\x97\x04\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x120\n" +
@@ -8776,7 +8786,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x1b\n" +
 	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
-	"\x05rerun\x18p \x01(\bR\x05rerun\x12\x17\n" +
+	"\x05rerun\x18p \x01(\bR\x05rerun\x12$\n" +
+	"\ronly_restored\x18\xb2\x05 \x01(\bR\fonlyRestored\x12\x17\n" +
 	"\x06others\x18\xa6\x04 \x03(\x04R\x06others\x12\x17\n" +
 	"\x06digest\x18\xa7\x04 \x01(\x06R\x06digest\"@\n" +
 	"\x04Step\x12\x14\n" +

@@ -48,7 +48,8 @@ func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 		cmd.Flags().BoolVar(&rerun, "rerun", false, "run a no_requeue job again, though it may have completed")
 	}
 	run := func(ctx context.Context, v *userVerb, args []string) error {
-		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn, Rerun: rerun})
+		restored, _ := cmd.Flags().GetBool("restored") // Only a release has that.
+		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn, Rerun: rerun, OnlyRestored: restored})
 	}
 	if !held {
 		run = orRestored(cmd, run)

@@ -59,3 +59,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		t.Run(words, func(t *testing.T) { knownbug.Expect(t, "E103", failureOf(t, seed, words)) })
 	}
 }
+
+func TestALostSingletonIsNotTakenForItsNamesake(t *testing.T) {
+	wantPass(t, 20565265494722885)
+}

@@ -25,6 +25,8 @@ func CheckChange(r *tuttiv1.ChangeRequest) error {
 		fault = "give either cancel, or some of held, priority and limit"
 	case r.OnlyQueued && !r.Cancel:
 		fault = "only_queued goes with cancel"
+	case r.OnlyRestored && (r.Held == nil || *r.Held):
+		fault = "only_restored goes with a release"
 	case tuttiv1.ChangeRequest_Step_name[int32(r.Step)] == "":
 		fault = "there is no such step"
 	case len(r.Others) > core.MaxGroups:

@@ -43,6 +43,8 @@ func (l *Lobby) Change(call *core.Call, request *tuttiv1.ChangeRequest) error {
 	case s.Receipt != nil && l.env.Get(core.Key(s.Receipt), receipt):
 		s.refused = receipt.Refused
 		l.answer(s, call)
+	case request.OnlyRestored && l.inquires():
+		return l.inquestUnfinished()
 	case (s.prepared() || !l.isSmall(s)) && !l.makeRoom(s):
 		return connect.Errorf(connect.CodeResourceExhausted, "%s has too many changes under way; nothing was changed", call.User)
 	default:
@@ -114,6 +116,11 @@ func (l *Lobby) vetOne(s *sweep, id uint64) (do func(), _ error) {
 	by, r := caller{s.User, s.Admin}, s.Request
 	if r.Cancel {
 		return l.vetCancel(by, &tuttiv1.CancelRequest{Id: id, OnlyQueued: r.OnlyQueued})
+	}
+	if r.OnlyRestored {
+		if err := l.checkOnlyRestored(id); err != nil {
+			return nil, err
+		}
 	}
 	return l.vetUpdate(by, &tuttiv1.UpdateRequest{Id: id, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Rerun: r.Rerun, Priority: r.Priority, Limit: r.Limit})
 }

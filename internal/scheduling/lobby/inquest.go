@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -36,6 +37,33 @@ func (l *Lobby) startInquest() {
 			return
 		}
 	}
+}
+
+// inquires reports whether more of the jobs that a restore holds may yet be set apart, once the others have answered.
+func (l *Lobby) inquires() bool {
+	return len(l.inquest.silent) > 0 || l.bygones.seen != nil || l.setback.unheld != 0
+}
+
+func (l *Lobby) inquestUnfinished() error {
+	whom := "the other schedulers"
+	if len(l.inquest.silent) > 0 {
+		whom = l.site.GroupName(l.inquest.silent[0])
+	}
+	return connect.Errorf(connect.CodeUnavailable, "%s has yet to hear from %s which of its jobs have ended since the backup: try again, or release them by their ids",
+		l.site.GroupName(l.group), whom)
+}
+
+// checkOnlyRestored refuses a job that has been set apart or held in another way, since it was listed as one that a restore holds.
+func (l *Lobby) checkOnlyRestored(named uint64) error {
+	for _, id := range l.targets(named) {
+		job, _ := l.host.Live(id)
+		t := revised(job.Ticket)
+		if t.Hold = holdOn(t); t.Hold != 0 && t.Hold != heldAfterRestore {
+			_, reason := why(t)
+			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is not released with the others: %s", id, reason)
+		}
+	}
+	return nil
 }
 
 // askOfMet follows the opening of any session.

@@ -105,6 +105,8 @@ func (l *Lobby) holdSome() {
 	}
 	s.left = nil
 	l.saveUnheld(0)
+	l.startInquest()
+	l.askOfMet()
 	l.host.Resume()
 }
 

@@ -242,7 +242,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	}
 	lobby.Explain(s, w.row.Ticket, g.lobby.StuckOn(w.row.Ticket))
 	g.showInputs(w, s)
-	if w.bookedInDoubt() && w.spec.NoRequeue && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
+	if w.bookedInDoubt() && w.spec.NoRequeue && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && w.row.Ticket.GetLastTry() != "" && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}
 	g.lobby.Changed(w.row.Ticket)
