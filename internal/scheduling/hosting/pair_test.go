@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
@@ -190,5 +191,25 @@ func (s scrambler) garbler(chance float64) func(*wire.ToPartner) []*wire.ToPartn
 			garbled = append(garbled, again)
 		}
 		return garbled
+	}
+}
+
+func TestAnEndedPartnershipHasNoLinkToReport(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	links := func() (clusters []string) {
+		p.home.parent.(core.Measurer).Measure(func(name string, _ float64, labels ...string) {
+			if name == "cluster_linked" {
+				clusters = append(clusters, labels...)
+			}
+		})
+		return clusters
+	}
+	if !slices.Contains(links(), "home/petrel") {
+		t.Fatalf("it reports links to %v", links())
+	}
+	coretest.Call(p.home.parent, "admin", &tuttiv1.PartnersRequest{Name: "home", Change: &tuttiv1.PartnersRequest_End{End: true}})
+	if p.wait(30 * time.Second); slices.Contains(links(), "home/petrel") {
+		t.Errorf("after the end it reports links to %v", links())
 	}
 }
