@@ -36,15 +36,15 @@ func TestAPieceThatCallsOutlastsListingsThatLackItsJob(t *testing.T) {
 func TestPilotsThatSlurmTakesAndDoesNotListAreFew(t *testing.T) {
 	t.Parallel()
 	r, a, b := twoSlurms(t, 12, true)
-	r.occupy(a, 5*time.Minute)
+	r.occupy(a, 35*time.Minute)
 	r.sim.RunUntil(20)
 	a.Unlisted = true
 	id := r.couple("ann", 4, a, b, nil)
-	if r.sim.RunUntil(140); a.Taken > 5 {
-		t.Errorf("Slurm took %d in two minutes", a.Taken)
+	if r.sim.RunUntil(1820); a.Taken > 10 {
+		t.Errorf("Slurm took %d in half an hour", a.Taken)
 	}
 	a.Unlisted = false
-	r.wantCompletedOnce(t, 900, id)
+	r.wantCompletedOnce(t, 5400, id)
 }
 
 func TestALostAnswerToASubmissionHoldsNoWorkflowUp(t *testing.T) {
