@@ -69,6 +69,20 @@ func (s *guardedScripts) awaitSlurmsSignal() {
 	})
 }
 
+// doubtGuards follows a stop of Tutti's own. A guard that has had SIGTERM takes its tasks to have had one too, but if
+// Slurm says that the job runs on, that may have been for the guards' step alone. A second is better than none.
+func (s *guardedScripts) doubtGuards() {
+	if s.signalled || s.guards.said[toldWord] == nil {
+		return
+	}
+	askSlurm(s.ticket, s.post, func(job standing) {
+		if !job.isEnding() {
+			s.guards.order(stayWord, 0)
+			s.terminateStepsBefore(max(s.stopped, core.Time(s.state.TerminatedAt)))
+		}
+	})
+}
+
 // stopTasks follows the beginning of the script's grace.
 func (s *guardedScripts) stopTasks() {
 	terminate := func() {
@@ -88,6 +102,9 @@ func (s *guardedScripts) stopTasks() {
 		})
 		time.AfterFunc(pilot.SlurmsTurn, func() { s.post(terminate) })
 		return
+	}
+	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE && !s.exitedByItself() {
+		time.AfterFunc(toldTime, func() { s.post(s.doubtGuards) })
 	}
 	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {
 		terminate()
