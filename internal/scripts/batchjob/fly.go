@@ -108,8 +108,8 @@ func (f *flight) obey(orders *wire.PilotOrders) {
 	if f.ticket.Account != "" {
 		takeOver(orders, f.ticket.Account)
 	}
-	giveProfile(orders.Start, f.profile)
-	giveProfile(orders.Stage, f.profile)
+	f.giveProfile(orders.Start)
+	f.giveProfile(orders.Stage)
 	if f.pilot.Obey(orders); orders.Dismissed {
 		f.stopDelivering()
 	}

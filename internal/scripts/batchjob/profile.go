@@ -25,16 +25,17 @@ func (f *flight) takeProfile() {
 	f.post(func() { f.profile = profile })
 }
 
-// giveProfile has an order use that, if there is one. A guest has no limits of its own, and any umask is made no laxer.
-func giveProfile(order *wire.StartShare, profile *watchdog.Profile) {
-	script := order.GetTask().GetScript()
+// giveProfile has an order use that, if there is one. Under a plain account a guest also gets what that account's own sbatch would
+// pass on, but no laxer a umask than it has named. Elsewhere the profile began with the bridge's umask, which means nothing.
+func (f *flight) giveProfile(order *wire.StartShare) {
+	script, profile := order.GetTask().GetScript(), f.profile
 	if profile == nil || script == nil {
 		return
 	}
 	for _, entry := range profile.Env {
 		order.Setting.LoginEnv = append(order.Setting.LoginEnv, []byte(entry))
 	}
-	if script.Guest && profile.Process != nil {
+	if script.Guest && f.ticket.Account != "" && profile.Process != nil {
 		gid, umask := script.Gid, script.GetUmask()
 		profile.Process.Give(script, jobenv.UsualLimits)
 		script.Gid, script.Umask = gid, new(umask|script.GetUmask())

@@ -69,14 +69,14 @@ func (s *guardedScripts) awaitSlurmsSignal() {
 	})
 }
 
-// doubtGuards follows a stop of Tutti's own. A guard that has had SIGTERM takes its tasks to have had one too, but if
-// Slurm says that the job runs on, that may have been for the guards' step alone. A second is better than none.
+// doubtGuards follows a stop of Tutti's own. A guard that has had SIGTERM takes its tasks to have had one too, but unless
+// Slurm says that it is ending the job, that may have been for the guards' step alone. A second is better than none.
 func (s *guardedScripts) doubtGuards() {
 	if s.signalled || s.guards.said[toldWord] == nil {
 		return
 	}
 	askSlurm(s.ticket, s.post, func(job standing) {
-		if !job.isEnding() {
+		if !job.ended && !job.preempted {
 			s.guards.order(stayWord, 0)
 			s.terminateStepsBefore(max(s.stopped, core.Time(s.state.TerminatedAt)))
 		}
