@@ -38,6 +38,19 @@ func CheckRetry(job *tuttiv1.Job, user string, admin bool) error {
 	return connect.Errorf(connect.CodeFailedPrecondition, "job %d %s", s.Id, why)
 }
 
+// retryKey and a job's id are the key of its retry.
+const retryKey = "the retry of "
+
+// RetryOf returns the job or array that a spec runs again, or zero.
+func RetryOf(spec *tuttiv1.JobSpec) uint64 {
+	number, is := strings.CutPrefix(spec.Key, retryKey)
+	if !is {
+		return 0
+	}
+	id, _ := strconv.ParseUint(number, 10, 64) // It is zero for any other text.
+	return id
+}
+
 // RetrySpec returns the submission that runs a job again, or some tasks of an array.
 // It keeps its dependencies, so that a job which was cancelled for one does not run without it.
 func RetrySpec(original *tuttiv1.Job, tasks []*tuttiv1.Summary, limit float64) *tuttiv1.JobSpec {
@@ -48,7 +61,7 @@ func RetrySpec(original *tuttiv1.Job, tasks []*tuttiv1.Summary, limit float64) *
 	if limit = cmp.Or(limit, changedLimit(spec, tasks)); limit != 0 {
 		spec = WithLimit(spec, limit)
 	}
-	spec.Key, spec.Held, spec.Priority = fmt.Sprint("the retry of ", original.Summary.Id), false, 0
+	spec.Key, spec.Held, spec.Priority = fmt.Sprint(retryKey, original.Summary.Id), false, 0
 	if spec.Array != nil {
 		indices := make([]string, len(tasks))
 		for i, task := range tasks {

@@ -39,8 +39,9 @@ func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
 		return nil
 	}
 	if a := l.arrays[request.Id]; a != nil {
-		if len(a.row.After) == 0 {
-			return connect.Errorf(connect.CodeFailedPrecondition, "array %d no longer waits as a whole: change its tasks, as in %[1]d_4", request.Id)
+		if allOutside := a.inside == 0 && len(a.row.Chores) == 0 && finished(a.row.Over) == 0; len(a.row.After) == 0 && !allOutside {
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"array %d no longer waits as a whole: hold it first if no task has started, or change its tasks, as in %[1]d_4", request.Id)
 		}
 	} else if job, ok := l.changeable(request.Id); !ok || job.Begun || job.Fenced {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to change what it waits for", request.Id)
@@ -133,6 +134,10 @@ func (l *Lobby) firstAfter(id uint64, spec *tuttiv1.JobSpec) []*tuttiv1.Dependen
 			block = l.unmet(block)
 		}
 		after = slices.Concat(after, block, l.namesake(id, spec.User, spec.Name))
+	}
+	// A cancelled job can be retried while it is still saving its work.
+	if old := jobspec.RetryOf(spec); old != 0 && old < id && core.GroupOf(old) == l.group {
+		after = append(after, l.unmet([]*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: old}})...)
 	}
 	return after
 }

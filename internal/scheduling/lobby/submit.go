@@ -125,10 +125,11 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 
 // ticketFor returns nil for a plain job.
 func (l *Lobby) ticketFor(id uint64, spec *tuttiv1.JobSpec) *rows.Ticket {
-	if spec.Array == nil && len(spec.After) == 0 && !spec.Held && !spec.KeepWaiting {
+	after := l.firstAfter(id, spec)
+	if spec.Array == nil && len(spec.After) == 0 && len(after) == 0 && !spec.Held && !spec.KeepWaiting {
 		return nil
 	}
-	ticket := &rows.Ticket{After: l.firstAfter(id, spec), KeepWaiting: spec.KeepWaiting}
+	ticket := &rows.Ticket{After: after, KeepWaiting: spec.KeepWaiting}
 	if spec.Held {
 		ticket.Hold = holdBy(spec.SubmittedBy == "")
 	}
