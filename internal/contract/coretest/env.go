@@ -220,3 +220,6 @@ func (e *Env) Faultless() bool { return false }
 
 // SaveOnce has a stalled disk save what it has been given so far.
 func (e *Env) SaveOnce() { e.done, e.saved = append(e.done, e.saved...), nil }
+
+// InBackground counts the work that Settle has yet to finish.
+func (e *Env) InBackground() int { return len(e.done) }
