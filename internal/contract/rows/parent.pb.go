@@ -880,7 +880,9 @@ type ParentDying struct {
 	StopsAfter  []uint64 `protobuf:"fixed64,8300,rep,packed,name=stops_after,json=stopsAfter,proto3" json:"stops_after,omitempty"`
 	EndedPieces uint64   `protobuf:"fixed64,8301,opt,name=ended_pieces,json=endedPieces,proto3" json:"ended_pieces,omitempty"`
 	// Rendezvous is its attempt's, with which a piece may still open a tunnel in its grace.
-	Rendezvous    string `protobuf:"bytes,8302,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	Rendezvous string `protobuf:"bytes,8302,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	// Starts is set while the event of its cancel waits for word of its start. It has each piece's, or zero.
+	Starts        []int64 `protobuf:"varint,5800,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *ParentDying) GetRendezvous() string {
 		return x.Rendezvous
 	}
 	return ""
+}
+
+func (x *ParentDying) GetStarts() []int64 {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
 }
 
 // ParentLoss is a requeued attempt. It is kept while word from nodes that were given up on may
@@ -1567,7 +1576,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\xc8\x03\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xe1\x03\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1586,7 +1595,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fended_pieces\x18\xed@ \x01(\x06R\vendedPieces\x12\x1f\n" +
 	"\n" +
 	"rendezvous\x18\xee@ \x01(\tR\n" +
-	"rendezvousB\a\n" +
+	"rendezvous\x12\x17\n" +
+	"\x06starts\x18\xa8- \x03(\x03R\x06startsB\a\n" +
 	"\x05_name\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 )
@@ -32,6 +33,9 @@ func EventLabel(event *tuttiv1.JobEvent) string {
 
 // IsHold reports whether a note for a job's history says that it has been held.
 func IsHold(note string) bool { return strings.HasPrefix(note, EventHeld) }
+
+// StartPatience is how long the event of a cancel waits for word of a start that may have crossed it.
+const StartPatience = 3 * time.Second
 
 // IsStart reports whether an event of a job's history is an attempt's start.
 func IsStart(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "started on ") }

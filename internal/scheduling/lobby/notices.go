@@ -180,16 +180,22 @@ func (l *Lobby) delivered(lane *noticeLane, failure string) {
 	o, now, notice := &l.outbox, l.env.Now(), lane.running
 	lane.running = nil
 	if lane.pop(); failure != "" {
-		if o.failure, notice.Failed = failure, int64(now); now.Sub(core.Time(notice.Queued)) < noticeLife || l.env.Guessing() {
+		if o.failure, notice.Failed = failure, int64(now); !IsLastTry(l.env, notice) {
 			o.failed.waiting.push(notice)
 		}
 	}
 	l.timers.Set(&o.timer, now, l.sendNotices)
 }
 
+// IsLastTry reports whether a notice that has just failed is given up.
+func IsLastTry(env core.SchedulerEnv, notice *rows.Notice) bool {
+	return env.Now().Sub(core.Time(notice.Queued)) >= noticeLife && !env.Guessing()
+}
+
 func (o *outbox) warnings() []string {
-	if o.failed == nil || o.failed.size() == 0 || o.failure == "" {
+	if o.failed == nil || o.failed.size() == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%s could not be delivered, and will be tried again: %s", units.Count(o.failed.size(), "notice"), o.failure)}
+	why := cmp.Or(o.failure, "that was under an earlier leader, whose log says why")
+	return []string{fmt.Sprintf("%s could not be delivered, and will be tried again: %s", units.Count(o.failed.size(), "notice"), why)}
 }

@@ -99,6 +99,9 @@ func (r *runner) gone(l *link, job uint64, attempt uint32) {
 
 // endIfGone reports whether nothing of it can be left anywhere.
 func (r *runner) endIfGone(d *rows.ParentDying) bool {
+	if len(d.Groups) == 0 {
+		r.tellOfCancel(d)
+	}
 	if r.epilogs[d.Job] != nil {
 		r.reviewEpilogsSoon(d.Job)
 		return false

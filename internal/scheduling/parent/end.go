@@ -269,6 +269,7 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	if w.row.State == tuttiv1.State_STATE_RUNNING {
 		start = core.Time(w.row.ShownStart)
 	}
+	starting := state == tuttiv1.State_STATE_CANCELLED && w.mayBeStarting()
 	r.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode, job.Ran, job.Detail = ended.Seconds(), exitCode, w.ranOf(), w.detail
@@ -282,15 +283,18 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 			told = reason
 		}
 		r.note(w, 0, "%s", told)
-		job.History = w.row.History
-		r.publishEnd(job, w.row.Ticket)
+		if job.History = w.row.History; !starting {
+			r.publishEnd(job, w.row.Ticket)
+		}
 	}
 	r.keep(job)
 	r.env.Delete(core.NumberKey(submissionTable, w.id))
 	r.env.Delete(core.NumberKey(progressTable, w.id))
 	r.driver.evict(w)
 	r.dropHeardLosses(w.id)
-	r.leaveLobby(w, ended, exitCode)
+	if r.leaveLobby(w, ended, exitCode); starting {
+		r.awaitStart(w)
+	}
 	r.driver.answerSubmitters(w)
 }
 

@@ -170,6 +170,7 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	p.running.chargeStageIns(l, report)
 	w, pt := p.find(l, report.Job)
 	if w == nil || w.row.Attempt != report.Attempt {
+		p.running.hearOfStart(report)
 		p.running.followStopOrder(l, report, false)
 		if report.Phase == wire.Phase_PHASE_ENDED {
 			p.running.closeAttempt(l, report)

@@ -213,5 +213,10 @@ func (p *Parent) Start() {
 	p.startLiens()
 	p.partners.Start()
 	p.startStaging()
+	for _, id := range slices.Sorted(maps.Keys(p.running.dying)) {
+		if d := p.running.dying[id]; d.Starts != nil {
+			p.running.tellOfCancelSoon(d)
+		}
+	}
 	p.lobby.Start()
 }

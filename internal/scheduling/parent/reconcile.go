@@ -30,6 +30,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	current := map[uint64]*wire.Report{}
 	for _, report := range reports {
 		p.running.chargeStageIns(l, report)
+		p.running.hearOfStart(report)
 		switch w, _ := p.find(l, report.Job); {
 		case w != nil && w.row.Attempt == report.Attempt:
 			current[report.Job] = report

@@ -91,10 +91,6 @@ func (r *runner) markStarted(w *workflow, runs []*wire.RunStatus) {
 		last := core.Time(slices.MaxFunc(runs, byStart).Started)
 		r.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
 	}
-	r.note(w, 0, "started on every cluster")
-	// The news may have been long on its way.
-	history := w.row.History
-	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
-	r.publish(w, &tuttiv1.JobEvent{Event: jobspec.EventStarted})
+	w.row.History = r.publishStart(w.id, w.asked, w.row.Ticket, w.row.History, core.Time(first.Started).Seconds())
 	r.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
 }

@@ -18,7 +18,13 @@ func (d *daemon) deliverer(env core.SchedulerEnv) lobby.Deliverer {
 		var failure string
 		env.Background(func() {
 			failure = watchdog.RunProgram(d.home.Programs(), d.Site.Notices, d.log, noticeVariables(d.Site.Name, notice))
-		}, func() { done(failure) })
+		}, func() {
+			if failure != "" {
+				d.log.Warn("a notice could not be delivered", "job", notice.Event.Id, "event", notice.Event.Event, "to", notice.To,
+					"given_up", lobby.IsLastTry(env, notice), "why", failure)
+			}
+			done(failure)
+		})
 	}
 }
 
