@@ -21,10 +21,14 @@ import (
 // longestPause bounds that between tries of a change that has met another.
 const longestPause = time.Second
 
-// setAfter tries until no other change is in its way.
-func (c *Client) setAfter(ctx context.Context, s *scheduler, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
+// An Updater sends a request to its job's scheduler.
+type Updater = func(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+
+// SetAfter makes an Update that gives a job new dependencies, unless they would have it wait for itself. It tries until no other change is
+// in its way. The client only reads, and every change goes through update. That lets a scheduler do this for a caller that has not.
+func (c *Client) SetAfter(ctx context.Context, request *tuttiv1.UpdateRequest, update Updater) (*tuttiv1.Summary, error) {
 	for began := time.Now(); ; {
-		job, err := c.tryAfter(ctx, s, proto.CloneOf(request))
+		job, err := c.tryAfter(ctx, update, proto.CloneOf(request))
 		if !errors.Is(err, errRival) {
 			return job, err
 		}
@@ -37,8 +41,8 @@ func (c *Client) setAfter(ctx context.Context, s *scheduler, request *tuttiv1.Up
 var errRival = errors.New("another change of dependencies is in the way of this one, so nothing was changed")
 
 // tryAfter proposes new dependencies, looks for a circle, and then makes them.
-func (c *Client) tryAfter(ctx context.Context, s *scheduler, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
-	proposed, err := call(ctx, s, reads, api.Update, &tuttiv1.UpdateRequest{Id: request.Id, Propose: request.After})
+func (c *Client) tryAfter(ctx context.Context, update Updater, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
+	proposed, err := update(ctx, &tuttiv1.UpdateRequest{Id: request.Id, Propose: request.After})
 	if err != nil {
 		return nil, err
 	}
@@ -48,21 +52,21 @@ func (c *Client) tryAfter(ctx context.Context, s *scheduler, request *tuttiv1.Up
 	renewals.Go(func() {
 		renewal := &tuttiv1.UpdateRequest{Id: request.Id, Propose: request.After, Proposal: request.Proposal}
 		for sleep(looking, jobspec.PreparedLife/3); looking.Err() == nil; sleep(looking, jobspec.PreparedLife/3) {
-			_, _ = call(looking, s, reads, api.Update, renewal) // If it lapses, the change itself says so.
+			_, _ = update(looking, renewal) // If it lapses, the change itself says so.
 		}
 	})
 	err = c.checkCircle(ctx, request, true)
 	done()
 	if renewals.Wait(); err == nil {
-		response, err := call(ctx, s, writes, api.Update, request)
-		if failure, ok := errors.AsType[*Error](err); ok && strings.Contains(failure.Message, jobspec.ProposalLapsed) {
+		response, err := update(ctx, request)
+		if err != nil && strings.Contains(err.Error(), jobspec.ProposalLapsed) {
 			return nil, errRival
 		}
 		return response.GetJob(), err
 	}
 	last, stop := outlast(ctx)
 	defer stop()
-	_, _ = call(last, s, reads, api.Update, &tuttiv1.UpdateRequest{Id: request.Id, Proposal: request.Proposal}) // It would lapse anyway.
+	_, _ = update(last, &tuttiv1.UpdateRequest{Id: request.Id, Proposal: request.Proposal}) // It would lapse anyway.
 	if refusedAs(err, connect.CodeInvalidArgument) {
 		return nil, cmp.Or(c.checkCircle(ctx, request, false), errRival)
 	}

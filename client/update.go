@@ -21,7 +21,12 @@ func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*t
 	if err != nil {
 		return nil, err
 	} else if len(request.GetAfter().GetAfter()) > 0 {
-		return c.setAfter(ctx, s, keyed(request))
+		return c.SetAfter(ctx, keyed(request), func(ctx context.Context, step *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+			if step.After == nil { // It is only about a proposal.
+				return call(ctx, s, reads, api.Update, step)
+			}
+			return call(ctx, s, writes, api.Update, step)
+		})
 	}
 	response, err := call(ctx, s, writes, api.Update, keyed(request))
 	return response.GetJob(), err

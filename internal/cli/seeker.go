@@ -10,22 +10,32 @@ import (
 	"tutti/client"
 	"tutti/internal/contract/pki"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/server/gateway"
 )
 
-// newSeeker returns the Go client's search for a key, with which a replica looks on behalf of a bare call of the API.
-// Its errors are the API's.
-func newSeeker(replica *pki.Credential) func(context.Context, *tuttiv1.SubmitRequest) (*tuttiv1.Summary, error) {
-	c := client.With(replica)
-	return func(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.Summary, error) {
-		job, err := c.Seek(ctx, request.Spec, request.Origin)
-		switch failure, ok := errors.AsType[*client.Error](err); {
-		case !ok:
-			return job, err
-		case failure.Expired != nil:
-			return nil, jobspec.ExpiredAs(failure.Expired, failure.Message)
-		case failure.Is(client.ErrRefused):
-			return nil, connect.NewError(failure.Code, failure.Message)
-		}
-		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+// A seeker has the Go client's searches, which a replica makes on behalf of a bare call of the API.
+type seeker struct{ client *client.Client }
+
+func newSeeker(replica *pki.Credential) gateway.Seeker { return seeker{client.With(replica)} }
+
+func (s seeker) Seek(ctx context.Context, request *tuttiv1.SubmitRequest) (*tuttiv1.Summary, error) {
+	job, err := s.client.Seek(ctx, request.Spec, request.Origin)
+	return job, asAPIError(err)
+}
+
+func (s seeker) SetAfter(ctx context.Context, request *tuttiv1.UpdateRequest, update client.Updater) (*tuttiv1.Summary, error) {
+	job, err := s.client.SetAfter(ctx, request, update)
+	return job, asAPIError(err)
+}
+
+func asAPIError(err error) error {
+	switch failure, ok := errors.AsType[*client.Error](err); {
+	case !ok:
+		return err
+	case failure.Expired != nil:
+		return jobspec.ExpiredAs(failure.Expired, failure.Message)
+	case failure.Is(client.ErrRefused):
+		return connect.NewError(failure.Code, failure.Message)
 	}
+	return connect.NewError(connect.CodeUnavailable, err.Error())
 }

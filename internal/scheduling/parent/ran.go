@@ -41,7 +41,7 @@ func (w *workflow) ranOf() []*tuttiv1.Ran {
 	for piece, run := range w.runs() {
 		// A cancel may come before word of a start. That word is then awaited, unless there is nowhere else to look.
 		over := run.GetEnded() != 0
-		if w.begun() && jobspec.MayHaveRun(run) && !(over && run.Waiting) && (over || begunScript(run) || !hasRun(all[piece])) {
+		if w.begun() && jobspec.MayHaveRun(run) && (!over || !run.Waiting) && (over || begunScript(run) || !hasRun(all[piece])) {
 			all[piece] = ranAs(w.spec.Pieces)
 			all[piece].Cancelled = wasCancelled(run)
 		}

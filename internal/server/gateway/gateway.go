@@ -201,11 +201,11 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 }
 
 // authenticate returns the user behind a request, and whether another replica of
-// this group forwarded it, or it must not be forwarded. Any other process may only recall a key.
+// this group forwarded it, or it must not be forwarded. Any other replica may only seek.
 func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded bool, err error) {
 	caller, err = g.credential.Revoked.Caller(r.TLS)
 	if err == nil && isSeeker(r, caller) {
-		return pki.Identity{User: seekerName, Admin: true, Addr: caller.Addr}, true, nil
+		return asSeeker(r, caller), true, nil
 	}
 	forwarded = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer
 	if forwarded {

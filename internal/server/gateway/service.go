@@ -74,7 +74,7 @@ func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1
 	if r.Priority != nil {
 		return logged[*tuttiv1.UpdateResponse](ctx, s.Gateway, "priority", r, "job", r.Id, "priority", r.GetPriority())
 	}
-	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+	return s.update(ctx, r)
 }
 
 func (s service) Change(ctx context.Context, r *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) {
