@@ -2,8 +2,9 @@
 
 import os
 import subprocess
+import uuid
 import warnings
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -16,6 +17,12 @@ from ._types import FINAL, JSON, Event, Job, Piece, Seconds, describe_sender, se
 MAX_SCHEDULERS = 1000
 # A request for events names at most this many jobs.
 MAX_IDS = 1000
+# However short its timeout, a wait has this many seconds to look at each job once.
+FIRST_LOOK = 5.0
+# A job that could not be looked at is left alone for this many.
+LOOK_AGAIN = 1.0
+# These methods take effect once for each key.
+KEYED = frozenset({"Update", "Signal"})
 
 
 class Client:
@@ -49,7 +56,7 @@ class Client:
         key: str | None = None,
         array: str | None = None,
         after_ok: Iterable[Job | int] = (),
-        retry_on: Sequence[int] = (),
+        retry_on: Iterable[int] = (),
         **more: Any,
     ) -> Job:
         """Saves a job, which is a coupled workflow if it has several pieces.
@@ -61,7 +68,7 @@ class Client:
             "pieces": [piece.to_json() for piece in pieces],
             "limit": seconds(limit),
             "name": name,
-            "retry_on": retry_on,
+            "retry_on": list(retry_on),
         }
         spec |= {"after": [{"kind": "KIND_AFTER_OK", "job": _id(job)} for job in after_ok] + list(more.pop("after", ()))}
         spec |= {"array": {"indices": array, "throttle": more.pop("throttle", 0)} if array else None, **more}
@@ -100,9 +107,15 @@ class Client:
         return Job.from_json(self.call("Retry", job, limit=seconds(limit))["job"])
 
     def call(self, method: str, job: Job | int, **fields: Any) -> JSON:
-        """Calls any method of the API that takes a job's id, and returns its JSON. Update and Signal need a `key` to be safe."""
+        """Calls any method of the API that takes a job's id, and returns its JSON. A change takes effect once."""
         deadline, doubt = Deadline(self.timeout), None if method == "Get" else lambda: None
-        return self._site.call(self._scheduler(_id(job), deadline), method, {"id": _id(job), **fields}, deadline, doubt)
+        if method in KEYED:
+            fields["key"] = fields.get("key") or uuid.uuid4().hex
+        try:
+            return self._site.call(self._scheduler(_id(job), deadline), method, {"id": _id(job), **fields}, deadline, doubt)
+        except Error as error:
+            error.key = fields.get("key")
+            raise
 
     def wait(self, job: Job | int, *, timeout: Seconds | None = None) -> Job:
         """Returns a job or an array once it has finished, whether or not it succeeded."""
@@ -111,38 +124,54 @@ class Client:
 
     def as_completed(self, jobs: Iterable[Job | int], *, timeout: Seconds | None = None) -> Generator[Job, None, None]:
         """Gives each of some jobs once, as soon as it has finished. It raises Unavailable if the timeout comes first."""
-        deadline = Deadline(None if timeout is None else seconds(timeout))
+        wanted = Deadline(None if timeout is None else seconds(timeout))
+        deadline = Deadline(None if timeout is None else max(seconds(timeout), FIRST_LOOK))
         by_group: dict[int, set[int]] = {}
         for job in map(_id, jobs):
             by_group.setdefault(job % MAX_SCHEDULERS, set()).add(job)
-        merger: _events.Merger[Job] = _events.Merger(deadline)
+        merger: _events.Merger[Job | int] = _events.Merger(deadline)
+        unseen, awaited = set(by_group), sum(map(len, by_group.values()))
         try:
-            for ids in by_group.values():
-                merger.start(self._ends(ids, deadline))
-            while merger.running:
-                if finished := merger.take():
-                    yield finished
+            for group, ids in by_group.items():
+                merger.start(self._ends(group, ids, deadline))
+            while awaited:
+                taken = merger.take(_events.TICK if unseen else wanted.left(_events.TICK))
+                if isinstance(taken, Job):
+                    yield taken
+                    awaited -= 1
+                elif taken is not None:
+                    unseen.discard(taken)
+                elif not unseen and wanted.passed():
+                    raise Unavailable("the time ran out")
         finally:
             deadline.stop.set()
 
-    def _ends(self, ids: set[int], deadline: Deadline) -> Iterator[Job | None]:
-        """Looks at all of one scheduler's jobs once its events are being read, and again at each that they show to have ended."""
-        scheduler = self._scheduler(min(ids), deadline)
+    def _ends(self, group: int, ids: set[int], deadline: Deadline) -> Iterator[Job | int | None]:
+        """Looks at all of one scheduler's jobs once its events are being read, and again at each that they show to have ended.
+
+        It gives the scheduler's number after the first round. A job that cannot be looked at holds up no other.
+        """
+        scheduler, first_round = self._scheduler(min(ids), deadline), True
         while True:
             request, due = {"after": "now", "ids": list(ids) if len(ids) <= MAX_IDS else []}, set(ids)
+            later: set[int] = set()
+            rest = Deadline(LOOK_AGAIN)
             pages = _events.pages(self._site, scheduler, request, True, lambda: deadline)
             while page := _unless_refused_as_old(pages):
                 due |= {int(event["id"]) for event in page.get("events", []) if event["event"] in FINAL}
+                if rest.passed():
+                    due, later, rest = due | later, set(), Deadline(LOOK_AGAIN)
                 for job_id in sorted(due & ids):
-                    found = self._site.call(scheduler, "Get", {"id": job_id, "skip_estimates": True}, deadline)["job"]
-                    if (job := Job.from_json(found["summary"])).finished:
-                        ids.remove(job_id)
+                    answer = self._site.ask_once(scheduler, "Get", {"id": job_id, "skip_estimates": True}, deadline)
+                    if answer and (job := Job.from_json(answer["job"]["summary"])).finished:
                         yield job
-                    if job.finished or "history" in found:  # A partner's guest has no history, and so no events.
-                        due.remove(job_id)
+                        ids.remove(job_id)
+                    elif not answer or "history" not in answer["job"]:  # A partner's guest has no history, and so no events.
+                        later.add(job_id)
+                yield group if first_round else None
                 if not ids:
                     return
-                yield None
+                due, first_round = set(), False
             if page is not None:
                 raise Refused(f"there is no job {min(ids)}", "not_found")
 
@@ -177,7 +206,7 @@ class Client:
 
 
 def _id(job: Job | int) -> int:
-    return job.id if isinstance(job, Job) else job
+    return job.id if isinstance(job, Job) else int(job)
 
 
 def _unless_refused_as_old(pages: Iterator[JSON]) -> JSON | None:

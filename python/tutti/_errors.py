@@ -2,7 +2,7 @@
 
 
 class Error(Exception):
-    """A call has failed. `code` is the API's word for why, and `key` is that of a submission."""
+    """A call has failed. `code` is the API's word for why, and `key` is that of a submission or another change."""
 
     def __init__(self, message: str, code: str = "unavailable") -> None:
         super().__init__(message)
@@ -21,4 +21,4 @@ class Unavailable(Error):
 
 
 class Unknown(Error):
-    """The change may have been made. It is safe to repeat, and a submission must then be given this error's `key`."""
+    """The change may have been made. It is safe to repeat with this error's `key`, if that is set."""

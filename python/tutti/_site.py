@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import http.client
 import json
 import math
@@ -11,7 +12,6 @@ import select
 import socket
 import ssl
 import struct
-import tempfile
 import threading
 import time
 import tomllib
@@ -21,6 +21,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ._errors import Error, Refused, Unavailable, Unknown
+from ._hints import read_hint, save_hint
+from ._revoked import Revoked
 from ._types import JSON
 
 SERVICE = "/tutti.v1.Scheduler/"
@@ -34,6 +36,8 @@ SILENCE = 10.0
 STREAM_SILENCE = 2.0
 # After this long, a call lets followers pass it on, and asks the other schedulers whether its own has moved.
 SUSPECT_AFTER = 3.0
+# A replica hangs up on a larger request, before it can be heard to refuse it.
+MAX_REQUEST = 16 << 20
 
 BROKEN = (OSError, http.client.HTTPException, json.JSONDecodeError)
 NO_ANSWER = frozenset({"unavailable", "unknown", "internal", "aborted", "canceled", "deadline_exceeded"})
@@ -60,6 +64,8 @@ class Deadline:
 class Connection(http.client.HTTPConnection):
     """A connection to whichever replica of one scheduler is at an address."""
 
+    sock: ssl.SSLSocket
+
     def __init__(self, address: str, group: int, tls: ssl.SSLContext) -> None:
         super().__init__(address)
         with socket.create_connection((self.host, self.port), QUICK) as plain:
@@ -83,6 +89,8 @@ class Miss(Exception):
     leader: str | None = None
     pause: float = 0
     distrust: bool = False
+    # Answered says that the leader itself could not serve it.
+    answered: bool = False
 
 
 @dataclass
@@ -110,19 +118,27 @@ class Site:
         self._lock = threading.Lock()
         # The parent comes first. The list only grows.
         self.schedulers: list[Scheduler] = []
-        self._adopt(tomllib.loads(text.partition("-----BEGIN")[0])["scheduler"])
+        header = tomllib.loads(text.partition("-----BEGIN")[0])
+        self._adopt(header["scheduler"])
+        self._revoked = Revoked(credential, self._tls, header.get("revoked_replicas", ""))
+        self._heard: set[str] = set()
         self._answered = self.schedulers[0]
         # Addresses that are newer than the credential are noted beside it, by the commands and by this client.
         self._hints = credential.with_name(f".{credential.name}.python-addresses")
-        for hints in (credential.with_name(f".{credential.name}.addresses"), self._hints):
-            with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
-                if hints.is_file():
-                    self._adopt(json.loads(hints.read_bytes())["schedulers"][: len(self.schedulers)])
+        # The commands' file names the site's authority first. Either may be left from a credential that had this one's place.
+        self._name = hashlib.sha256(text.encode()).hexdigest()
+        authority: JSON = self._tls.get_ca_certs()[0]
+        site = dict(pair for names in authority["subject"] for pair in names)["commonName"]
+        for path, name in (credential.with_name(f".{credential.name}.addresses"), site + " "), (self._hints, self._name):
+            with contextlib.suppress(LookupError, TypeError):
+                if str((hint := read_hint(path))["credential"]).startswith(name):
+                    # A placement from before a restore would hide later moves.
+                    self._adopt([entry | {"placement": 0} for entry in hint["schedulers"][: len(self.schedulers)]])
         _sites.add(self)
 
     def forked(self) -> None:
         """Lets go of what a new process shares with its parent, which could read its answers. Closing sends nothing."""
-        self._lock = threading.Lock()
+        self._lock, self._revoked.lock = threading.Lock(), threading.Lock()
         self.close()
 
     def close(self) -> None:
@@ -142,19 +158,32 @@ class Site:
                     known.addresses = list(dict.fromkeys(known.addresses + entry["addresses"]))
                     known.placement = max(known.placement, entry.get("placement", 0))
 
+    def _dial(self, scheduler: Scheduler, address: str) -> Connection:
+        connection = Connection(address, scheduler.group, self._tls)
+        if self._revoked.includes(connection.sock):
+            connection.close()
+            raise ConnectionError("the replica there shows a credential that has been revoked")
+        return connection
+
+    def _fetch(self, scheduler: Scheduler, address: str, path: str) -> JSON:
+        with contextlib.closing(self._dial(scheduler, address)) as asking:
+            asking.request("GET", path)
+            answer: JSON = json.load(asking.getresponse())
+            return answer
+
     def _learn(self, scheduler: Scheduler, address: str) -> None:
         """Asks a replica where all the schedulers are."""
-        with (
-            contextlib.suppress(*BROKEN, KeyError),
-            contextlib.closing(Connection(address, scheduler.group, self._tls)) as asking,
-        ):
-            asking.request("GET", "/directory")
-            self._adopt(json.load(asking.getresponse())["schedulers"])
+        with contextlib.suppress(*BROKEN, KeyError):
+            self._adopt(self._fetch(scheduler, address, "/directory")["schedulers"])
             listed = [{"name": known.name, "addresses": known.addresses} for known in self.schedulers]
-            with tempfile.TemporaryDirectory(dir=self._hints.parent) as folder:
-                draft = Path(folder, "addresses")
-                draft.write_text(json.dumps({"schedulers": listed}))
-                draft.replace(self._hints)
+            save_hint(self._hints, {"credential": self._name, "schedulers": listed})
+
+    def _hear_of_revoked(self, scheduler: Scheduler, address: str, digest: str) -> None:
+        """Asks a replica which others are revoked, if its answer shows that it knows better."""
+        with contextlib.suppress(*BROKEN, ValueError):
+            if digest not in self._heard and self._revoked.is_news(digest):
+                self._revoked.learn(self._fetch(scheduler, address, "/revoked-replicas"))
+                self._heard.add(digest)
 
     def scheduler(self, group: int, deadline: Deadline) -> Scheduler | None:
         """Returns the one with a number, even if it is newer than the credential."""
@@ -206,6 +235,18 @@ class Site:
             raise Unknown(f"no answer from {scheduler.name}, so the request may or may not have taken effect: {why}")
         raise Unavailable(f"{scheduler.name} is unavailable: {why}")
 
+    def ask_once(self, scheduler: Scheduler, method: str, request: JSON, deadline: Deadline) -> JSON | None:
+        """Like call, but returns None if the leader says that it cannot answer this question for now."""
+        try:
+            return self._try(scheduler, scheduler.leader, method, request, deadline, forward=False)
+        except Miss as miss:
+            if miss.answered:
+                return None
+        self.call(scheduler, "Events", {"after": "now"}, deadline)  # Only a leader answers that, whatever is out of its reach.
+        with contextlib.suppress(Miss):
+            return self._try(scheduler, scheduler.leader, method, request, deadline, forward=False)
+        return None
+
     def _after(self, miss: Miss, scheduler: Scheduler, address: str, tries: int, age: float, deadline: Deadline) -> str:
         """Pauses as a miss calls for, and returns the address to try next."""
         if miss.pause:
@@ -222,13 +263,15 @@ class Site:
 
     def _connect(self, scheduler: Scheduler, address: str) -> Connection:
         with contextlib.suppress(IndexError):
-            while (connection := scheduler.idle.get(address, []).pop()).readable(0):
-                connection.close()  # The replica has hung up.
+            while (connection := scheduler.idle.get(address, []).pop()).readable(0) or self._revoked.includes(connection.sock):
+                connection.close()  # The replica has hung up, or has been revoked since.
             return connection
-        return Connection(address, scheduler.group, self._tls)
+        return self._dial(scheduler, address)
 
     def _try(self, scheduler: Scheduler, address: str, method: str, request: JSON, deadline: Deadline, forward: bool) -> JSON:
         body = json.dumps(request, allow_nan=False).encode()
+        if len(body) > MAX_REQUEST:
+            raise Refused(f"the request has {len(body)} bytes, and the limit is {MAX_REQUEST >> 20} MiB", "resource_exhausted")
         try:
             connection = self._connect(scheduler, address)
         except OSError as error:
@@ -255,6 +298,7 @@ class Site:
         clusters, placement = (int(response.headers.get(name, 0)) for name in ("Tutti-Clusters", "Tutti-Placement"))
         if clusters >= len(self.schedulers) or placement > scheduler.placement:
             self._learn(scheduler, address)
+        self._hear_of_revoked(scheduler, address, response.headers.get("Tutti-Revoked", "0"))
         if response.status != http.client.OK:
             raise _judge(answer, dict(response.headers))
         return answer
@@ -274,7 +318,7 @@ class Site:
         frame = struct.Struct(">BI")
         with (
             contextlib.suppress(*BROKEN, struct.error),
-            contextlib.closing(Connection(scheduler.leader, scheduler.group, self._tls)) as connection,
+            contextlib.closing(self._dial(scheduler, scheduler.leader)) as connection,
         ):
             connection.sock.settimeout(STREAM_SILENCE)
             headers = _headers(scheduler, "application/connect+json", forward=False)
@@ -305,7 +349,8 @@ def _headers(scheduler: Scheduler, content_type: str, forward: bool) -> dict[str
 def _judge(failure: JSON, headers: Mapping[str, str]) -> Miss | Refused:
     code, message = failure.get("code", "unknown"), failure.get("message", "")
     if code in NO_ANSWER:
-        return Miss(message, harmless="Tutti-Unseen" in headers, leader=headers.get("Tutti-Leader-Address"))
+        unseen, leader = "Tutti-Unseen" in headers, headers.get("Tutti-Leader-Address")
+        return Miss(message, harmless=unseen, leader=leader, answered=not unseen and not leader)
     if "Retry-After" in headers:
         return Miss(message, harmless=True, pause=max(float(headers["Retry-After"]), 0.1))
     refusal = Refused(message, code)

@@ -84,6 +84,11 @@ def describe_sender(pieces: Sequence[Piece]) -> JSON:
     }
 
 
+def _exit_code(told: JSON, state: str) -> int | None:
+    """A cancel is final before its script has stopped, so it may come with none."""
+    return None if state == "cancelled" and "exitCode" not in told else int(told.get("exitCode", 0))
+
+
 @dataclass(frozen=True)
 class Job:
     """A job or an array at one moment. Times are seconds since the Unix epoch, and `summary` has all that the API gave."""
@@ -92,7 +97,7 @@ class Job:
     name: str
     state: str
     reason: str
-    exit_code: int
+    exit_code: int | None
     start: float | None
     ended: float | None
     summary: Mapping[str, Any] = field(repr=False, compare=False)
@@ -109,7 +114,7 @@ class Job:
     @classmethod
     def from_json(cls, summary: JSON) -> Self:
         state = summary["state"].removeprefix("STATE_").lower()
-        name, reason, exit_code = summary.get("name", ""), summary.get("reason", ""), summary.get("exitCode", 0)
+        name, reason, exit_code = summary.get("name", ""), summary.get("reason", ""), _exit_code(summary, state)
         return cls(int(summary["id"]), name, state, reason, exit_code, summary.get("start"), summary.get("ended"), summary)
 
 
@@ -126,7 +131,7 @@ class Event:
     array_id: int | None
     array_index: int | None
     start: float | None
-    exit_code: int
+    exit_code: int | None
     reason: str
 
     @classmethod
@@ -142,6 +147,6 @@ class Event:
             array_id=array,
             array_index=None if array in (None, job) else event.get("arrayIndex", 0),
             start=event.get("start"),
-            exit_code=event.get("exitCode", 0),
+            exit_code=_exit_code(event, event["event"]),
             reason=event.get("reason", ""),
         )
