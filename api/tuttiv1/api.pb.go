@@ -1988,7 +1988,10 @@ type Summary struct {
 	// SubmittedBy is the spec's too, while the job is unfinished.
 	SubmittedBy string `protobuf:"bytes,810,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	// Staging is set while its stage_in or its stage_out is being copied, and once the second has been.
-	Staging       *Staging `protobuf:"bytes,5800,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *Staging `protobuf:"bytes,5800,opt,name=staging,proto3" json:"staging,omitempty"`
+	// Stops is when a running job's scripts are told to stop. That is at its limit, or at its start if it has been told already.
+	// It is zero if none is left, as while its results are copied.
+	Stops         float64 `protobuf:"fixed64,5801,opt,name=stops,proto3" json:"stops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2287,6 +2290,13 @@ func (x *Summary) GetStaging() *Staging {
 		return x.Staging
 	}
 	return nil
+}
+
+func (x *Summary) GetStops() float64 {
+	if x != nil {
+		return x.Stops
+	}
+	return 0
 }
 
 // Staging adds up the copies of a job's files in one direction.
@@ -8514,7 +8524,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\x90\t\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xa7\t\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -8555,7 +8565,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
 	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\x12\"\n" +
 	"\fsubmitted_by\x18\xaa\x06 \x01(\tR\vsubmittedBy\x12,\n" +
-	"\astaging\x18\xa8- \x01(\v2\x11.tutti.v1.StagingR\astaging\"\x93\x01\n" +
+	"\astaging\x18\xa8- \x01(\v2\x11.tutti.v1.StagingR\astaging\x12\x15\n" +
+	"\x05stops\x18\xa9- \x01(\x01R\x05stops\"\x93\x01\n" +
 	"\aStaging\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\bR\aresults\x12\x14\n" +

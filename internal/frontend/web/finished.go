@@ -18,7 +18,7 @@ import (
 // finishedDays bounds a search by name, which reads every job of its period.
 const finishedDays = 30
 
-// serveFinished gives the id of the job with a name that finished last, among those that fit the rest of the search.
+// serveFinished gives the id of the job that finished last, among those that fit the search.
 // A task stands for its array, unless a state is sought, which the array need not share.
 func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), listingTimeout, errSilent)
@@ -35,7 +35,9 @@ func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 		return nil
 	})
 	sought := "exactly that name"
-	if query.Has("state") || query.Has("account") || query.Has("workflows") {
+	if search.Name == "" {
+		sought = "all that is sought"
+	} else if query.Has("state") || query.Has("account") || query.Has("workflows") {
 		sought += ", and the rest of that search"
 	}
 	switch {

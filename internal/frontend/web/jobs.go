@@ -9,7 +9,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -41,6 +40,8 @@ type row struct {
 	Marks     marks   `json:"marks,omitempty"`
 	// Stopping marks a job that has been told to stop, and still has its nodes.
 	Stopping bool `json:"stopping,omitempty"`
+	// Stops is when a running one is, unless its scripts have ended.
+	Stops float64 `json:"stops,omitempty"`
 	// Reservation names the one that it runs in.
 	Reservation string `json:"reservation,omitempty"`
 	// Limits has each piece's, if they differ. Limit is then the longest.
@@ -66,7 +67,7 @@ func rowOf(job *tuttiv1.Summary) row {
 		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
 		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices, Limits: job.Limits,
 		Marks: marksOfJob(job), Reservation: term.Escape(job.Reservation),
-		Stopping: job.State == tuttiv1.State_STATE_RUNNING && strings.HasPrefix(job.Reason, "stopping"),
+		Stopping: job.State == tuttiv1.State_STATE_RUNNING && job.Stops != 0 && job.Stops == job.Start, Stops: job.Stops,
 	}
 	if jobspec.IsTask(job) {
 		r.Task = jobspec.Label(job)

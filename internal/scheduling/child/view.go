@@ -46,6 +46,8 @@ type view struct {
 	// silence is set if the state is unknown, and fenced says why a queued job may not start.
 	silence *tuttiv1.Silence
 	fenced  string
+	// stopping is set if it is running, and has been told to stop.
+	stopping bool
 }
 
 func viewOfRow(row *rows.ChildJob) view {
@@ -80,9 +82,9 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		live := c.jobs.get(row.Id)
 		v.silence = c.silenceOf(live)
 		if run := c.runOf(live); lobby.Recalled(row.Ticket, row.Attempt) {
-			v.reason = "stopping, to be requeued: " + lobby.WhyRecalled(row.Ticket)
+			v.stopping, v.reason = true, "stopping, to be requeued: "+lobby.WhyRecalled(row.Ticket)
 		} else if run != nil && run.Preempted() {
-			v.reason = "stopping: it has been preempted"
+			v.stopping, v.reason = true, "stopping: it has been preempted"
 		}
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case row.Preparation != nil:
@@ -103,6 +105,9 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if v.run != nil {
 		s.Start, s.ExitCode, s.Nodes = core.Time(v.run.Started).Seconds(), v.run.ExitCode, []string{v.run.Nodes}
 		s.Portions = jobspec.WithPortion(nil, 0, v.run.Portion)
+	}
+	if v.state == tuttiv1.State_STATE_RUNNING {
+		jobspec.ShowStops(s, v.stopping)
 	}
 	if jobspec.Finished(v.state) {
 		s.NodeSeconds, s.Recorded = v.used+jobspec.Used(v.spec.Pieces[0].Nodes, v.run), max(v.recorded, v.ended).Seconds()

@@ -93,6 +93,11 @@ func (g *guest) showAttempt(job *tuttiv1.Job, a *attempt) {
 			s.State, s.Cause, s.Reason = tuttiv1.State_STATE_RUNNING, 0, ""
 		}
 	}
+	if s.State == tuttiv1.State_STATE_RUNNING && !done {
+		if jobspec.ShowStops(s, a.released); a.released {
+			s.Reason = "stopping: " + g.partnership.Name + " has ended this run"
+		}
+	}
 	if done {
 		s.Reason = "its pieces here have ended, and the rest of its workflow has not"
 	} else if silence != nil {

@@ -149,3 +149,10 @@ func OtherOptions(job *tuttiv1.Job, i int) []*tuttiv1.Piece {
 	}
 	return piece.Or
 }
+
+// ShowStops completes the summary of a job whose scripts are running.
+func ShowStops(s *tuttiv1.Summary, told bool) {
+	if s.Stops = s.Start; !told {
+		s.Stops += s.Limit
+	}
+}

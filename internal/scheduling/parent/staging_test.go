@@ -246,3 +246,15 @@ func TestALostJobIsNotCompletedWithoutItsResults(t *testing.T) {
 		t.Errorf("one that was stopped has the exit code %d", job.ExitCode)
 	}
 }
+
+func TestAJobThatCopiesItsResultsIsNotStopping(t *testing.T) {
+	t.Parallel()
+	r := startedStaged(t)
+	if s := r.job().Summary; s.Stops != s.Start+100 {
+		t.Errorf("as it runs it is %v", s)
+	}
+	r.endBoth(wire.Outcome_OUTCOME_COMPLETED)
+	if s := r.job().Summary; s.State != tuttiv1.State_STATE_RUNNING || s.Stops != 0 {
+		t.Errorf("after its run it is %v", s)
+	}
+}

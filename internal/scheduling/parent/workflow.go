@@ -218,6 +218,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	g.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
+		jobspec.ShowStops(s, w.row.Stage == rows.ParentProgress_STAGE_STOPPING)
 		for piece, run := range w.runs() {
 			s.Nodes, s.Portions = append(s.Nodes, run.GetNodes()), jobspec.WithPortion(s.Portions, piece, run.GetPortion())
 			s.Cpus, s.Gpus = append(s.Cpus, run.GetAllCpus()), append(s.Gpus, run.GetAllGpus())

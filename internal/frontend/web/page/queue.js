@@ -115,6 +115,8 @@ const FIELD = /(?:^|\s)(user|account|state):(\S*)/gi;
 
 const nameSought = () => search.value.replace(FIELD, "").trim().replace(/^name:/i, "");
 
+const isNarrowed = () => search.value.trim() !== "";
+
 /** All that narrows the queue narrows the history too. */
 function historySought() {
   const query = new URLSearchParams({ name: nameSought() });
@@ -134,6 +136,7 @@ let lookup = { said: "" };
 function hint(whole) {
   if (idSought()) return "Press Enter to look that id up, in case the job has finished.";
   if (nameSought()) return lookup.said ? "Nothing listed matches." : "Nothing listed matches. Press Enter to look for a finished job with that name.";
+  if (isNarrowed()) return lookup.said ? "Nothing listed matches." : "Nothing listed matches. Press Enter to look for the last finished job that does.";
   return whole ? "No jobs." : "No jobs are known.";
 }
 
@@ -145,7 +148,7 @@ async function chooseFinished() {
   redraw();
   try {
     const id = await get(`finished?${historySought()}`, 15_000);
-    mine.said = `Job ${id} was the last with that name to finish, as of ${format.time(site.now())}.`;
+    mine.said = `Job ${id} was the last such job to finish, as of ${format.time(site.now())}.`;
     if (wanted()) choose(id);
   } catch (error) {
     mine.said = error instanceof Refusal ? error.message : "The search got no answer.";
@@ -205,7 +208,7 @@ search.onkeydown = (event) => {
   const id = event.key === "Enter" ? idSought() : "";
   const index = id ? found.jobs.findIndex((job) => isNamed(job, id)) : 0;
   if (index < 0) return choose(id);
-  if (event.key !== "Enter" || id || !nameSought()) return enter(index);
+  if (event.key !== "Enter" || id || !isNarrowed() || (!nameSought() && found.jobs.length)) return enter(index);
   if (found.jobs.some(isSought)) return enter(found.jobs.findIndex(isSought));
   void chooseFinished();
 };

@@ -4,7 +4,7 @@
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
  *   limit: number, submitted: number, start: number, reason: string, comment?: string, choices?: string, likely?: number, latest?: number,
- *   silent?: string, last_word?: number, ends?: number[], limits?: number[], marks?: string[], reservation?: string, stopping?: boolean}} Row
+ *   silent?: string, last_word?: number, ends?: number[], limits?: number[], marks?: string[], reservation?: string, stopping?: boolean, stops?: number}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
  * @typedef {{version: number, age: number, life: number, error: string, refused: boolean, barred: boolean}} Freshness
  * @typedef {{nodes?: number, busy?: number, down?: number, attributes?: {slices?: number}}} NodeClass
@@ -162,7 +162,7 @@ async function load(scheduler, asked, changed) {
     for (const job of jobs) {
       job.from = scheduler;
       // Agents enforce limits by themselves, and a scheduler hears only of the end.
-      job.stopping ||= job.state === "running" && job.start + job.limit < listedAt;
+      job.stopping ||= job.state === "running" && (job.stops ?? Infinity) < listedAt;
     }
     scheduler.jobs = jobs;
     scheduler.listed = { version: listing.version, at: asked - listing.age };
