@@ -10,6 +10,6 @@
 
 **What failed.** Holding every cancel's event until its scripts have gone would give it the exit code too. But a grace can be long, and news of an end may take only 5 s.
 
-**Test.** `TestACancelThatCrossesAStartIsToldAfterIt` in the parent, `TestAJobThatIsCancelledAsItStartsIsToldOfAsStarted`, `TestARestoresHoldsHaveEvents`, `TestALostJobIsNotCompletedWithoutItsResults` and `TestANewLeaderWarnsOfNoticesThatHaveFailed`.
+**Test.** `TestACancelThatCrossesAStartIsToldAfterIt` in the parent, `TestAJobThatIsCancelledAsItStartsIsToldOfAsStarted`, `TestARestoresHoldsAreEventsOnce`, `TestALostJobIsNotCompletedWithoutItsResults` and `TestANewLeaderWarnsOfNoticesThatHaveFailed`.
 
 **Cost.** Such a cancel wakes `tutti wait` up to 3 s later. If the cluster is silent for longer than that, `started` is still left out.
