@@ -115,6 +115,8 @@ type FleetRun struct {
 	// how far past its limit the run may go on for that.
 	Frozen   int64 `protobuf:"varint,42,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	Overtime int64 `protobuf:"varint,43,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// FrozenFrom is when that longest freeze began, if it was all in one piece, and otherwise a later time.
+	FrozenFrom int64 `protobuf:"varint,6702,opt,name=frozen_from,json=frozenFrom,proto3" json:"frozen_from,omitempty"`
 	// Broken is only in rows of formats 1 to 4. It is when a share, other than the script's, first ended without completing.
 	Broken int64 `protobuf:"varint,44,opt,name=broken,proto3" json:"broken,omitempty"`
 	// Hopeless is as in a Release.
@@ -156,6 +158,10 @@ type FleetRun struct {
 	WaitersPaid float64 `protobuf:"fixed64,402,opt,name=waiters_paid,json=waitersPaid,proto3" json:"waiters_paid,omitempty"`
 	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
 	Traceless bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
+	// Folder is the identity of its script's working folder.
+	Folder *tuttiv1.FileIdentity `protobuf:"bytes,6700,opt,name=folder,proto3" json:"folder,omitempty"`
+	// ReceiptUnknown says that its script was lost, and that no machine could tell whether it has left a receipt.
+	ReceiptUnknown bool `protobuf:"varint,6701,opt,name=receipt_unknown,json=receiptUnknown,proto3" json:"receipt_unknown,omitempty"`
 	// TasksLostAt is when a share first said that it was lost with tasks still running.
 	TasksLostAt int64 `protobuf:"varint,106,opt,name=tasks_lost_at,json=tasksLostAt,proto3" json:"tasks_lost_at,omitempty"`
 	// OutOfMemory names a node of the first share that said so.
@@ -369,6 +375,13 @@ func (x *FleetRun) GetOvertime() int64 {
 	return 0
 }
 
+func (x *FleetRun) GetFrozenFrom() int64 {
+	if x != nil {
+		return x.FrozenFrom
+	}
+	return 0
+}
+
 func (x *FleetRun) GetBroken() int64 {
 	if x != nil {
 		return x.Broken
@@ -533,6 +546,20 @@ func (x *FleetRun) GetWaitersPaid() float64 {
 func (x *FleetRun) GetTraceless() bool {
 	if x != nil {
 		return x.Traceless
+	}
+	return false
+}
+
+func (x *FleetRun) GetFolder() *tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+func (x *FleetRun) GetReceiptUnknown() bool {
+	if x != nil {
+		return x.ReceiptUnknown
 	}
 	return false
 }
@@ -878,7 +905,7 @@ type FleetShare struct {
 	Arbiters  []int32 `protobuf:"varint,42,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
 	Turn      uint32  `protobuf:"varint,43,opt,name=turn,proto3" json:"turn,omitempty"`
 	TurnTaken bool    `protobuf:"varint,44,opt,name=turn_taken,json=turnTaken,proto3" json:"turn_taken,omitempty"`
-	// Unsought says that its fence was lifted while no machine could look for its receipt.
+	// Unsought is only in rows of format 8, and stands for its run's receipt_unknown.
 	Unsought bool `protobuf:"varint,45,opt,name=unsought,proto3" json:"unsought,omitempty"`
 	// Bundle marks nodes of many agents, which have yet to be split into shares. No agent has been told of them.
 	Bundle bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
@@ -1843,7 +1870,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xe7\x0f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xe4\x10\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1869,7 +1896,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\vshort_fence\x18/ \x01(\x03R\n" +
 	"shortFence\x12\x16\n" +
 	"\x06frozen\x18* \x01(\x03R\x06frozen\x12\x1a\n" +
-	"\bovertime\x18+ \x01(\x03R\bovertime\x12\x16\n" +
+	"\bovertime\x18+ \x01(\x03R\bovertime\x12 \n" +
+	"\vfrozen_from\x18\xae4 \x01(\x03R\n" +
+	"frozenFrom\x12\x16\n" +
 	"\x06broken\x18, \x01(\x03R\x06broken\x12\x1a\n" +
 	"\bhopeless\x18- \x01(\bR\bhopeless\x12\x1c\n" +
 	"\tforgotten\x18. \x01(\bR\tforgotten\x12#\n" +
@@ -1896,7 +1925,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06waited\x18\x90\x03 \x01(\x01R\x06waited\x12\x19\n" +
 	"\awaiters\x18\x91\x03 \x01(\x05R\awaiters\x12\"\n" +
 	"\fwaiters_paid\x18\x92\x03 \x01(\x01R\vwaitersPaid\x12\x1c\n" +
-	"\ttraceless\x18i \x01(\bR\ttraceless\x12\"\n" +
+	"\ttraceless\x18i \x01(\bR\ttraceless\x12/\n" +
+	"\x06folder\x18\xac4 \x01(\v2\x16.tutti.v1.FileIdentityR\x06folder\x12(\n" +
+	"\x0freceipt_unknown\x18\xad4 \x01(\bR\x0ereceiptUnknown\x12\"\n" +
 	"\rtasks_lost_at\x18j \x01(\x03R\vtasksLostAt\x12#\n" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +
 	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
@@ -2043,31 +2074,32 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 var file_tutti_rows_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tutti_rows_fleet_proto_goTypes = []any{
-	(FleetLeave)(0),          // 0: tutti.rows.FleetLeave
-	(*FleetRun)(nil),         // 1: tutti.rows.FleetRun
-	(*FleetFarewell)(nil),    // 2: tutti.rows.FleetFarewell
-	(*FleetLosses)(nil),      // 3: tutti.rows.FleetLosses
-	(*FleetScript)(nil),      // 4: tutti.rows.FleetScript
-	(*FleetShare)(nil),       // 5: tutti.rows.FleetShare
-	(*FleetSilence)(nil),     // 6: tutti.rows.FleetSilence
-	(*FleetDrain)(nil),       // 7: tutti.rows.FleetDrain
-	(*WatchdogSpec)(nil),     // 8: tutti.rows.WatchdogSpec
-	(*WatchdogReport)(nil),   // 9: tutti.rows.WatchdogReport
-	(*FleetVacancy)(nil),     // 10: tutti.rows.FleetVacancy
-	(*FleetRecruit)(nil),     // 11: tutti.rows.FleetRecruit
-	(*FleetStaging)(nil),     // 12: tutti.rows.FleetStaging
-	(*FleetSilence_Lag)(nil), // 13: tutti.rows.FleetSilence.Lag
-	(*wire.Task)(nil),        // 14: tutti.wire.Task
-	(*wire.Meeting)(nil),     // 15: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),   // 16: tutti.wire.RunStatus
-	(*wire.Signals)(nil),     // 17: tutti.wire.Signals
-	(*wire.End)(nil),         // 18: tutti.wire.End
-	(*wire.Place)(nil),       // 19: tutti.wire.Place
-	(*tuttiv1.Script)(nil),   // 20: tutti.v1.Script
-	(*wire.Window)(nil),      // 21: tutti.wire.Window
-	(*wire.Endpoint)(nil),    // 22: tutti.wire.Endpoint
-	(*wire.StartShare)(nil),  // 23: tutti.wire.StartShare
-	(*wire.ShareState)(nil),  // 24: tutti.wire.ShareState
+	(FleetLeave)(0),              // 0: tutti.rows.FleetLeave
+	(*FleetRun)(nil),             // 1: tutti.rows.FleetRun
+	(*FleetFarewell)(nil),        // 2: tutti.rows.FleetFarewell
+	(*FleetLosses)(nil),          // 3: tutti.rows.FleetLosses
+	(*FleetScript)(nil),          // 4: tutti.rows.FleetScript
+	(*FleetShare)(nil),           // 5: tutti.rows.FleetShare
+	(*FleetSilence)(nil),         // 6: tutti.rows.FleetSilence
+	(*FleetDrain)(nil),           // 7: tutti.rows.FleetDrain
+	(*WatchdogSpec)(nil),         // 8: tutti.rows.WatchdogSpec
+	(*WatchdogReport)(nil),       // 9: tutti.rows.WatchdogReport
+	(*FleetVacancy)(nil),         // 10: tutti.rows.FleetVacancy
+	(*FleetRecruit)(nil),         // 11: tutti.rows.FleetRecruit
+	(*FleetStaging)(nil),         // 12: tutti.rows.FleetStaging
+	(*FleetSilence_Lag)(nil),     // 13: tutti.rows.FleetSilence.Lag
+	(*wire.Task)(nil),            // 14: tutti.wire.Task
+	(*wire.Meeting)(nil),         // 15: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),       // 16: tutti.wire.RunStatus
+	(*wire.Signals)(nil),         // 17: tutti.wire.Signals
+	(*wire.End)(nil),             // 18: tutti.wire.End
+	(*tuttiv1.FileIdentity)(nil), // 19: tutti.v1.FileIdentity
+	(*wire.Place)(nil),           // 20: tutti.wire.Place
+	(*tuttiv1.Script)(nil),       // 21: tutti.v1.Script
+	(*wire.Window)(nil),          // 22: tutti.wire.Window
+	(*wire.Endpoint)(nil),        // 23: tutti.wire.Endpoint
+	(*wire.StartShare)(nil),      // 24: tutti.wire.StartShare
+	(*wire.ShareState)(nil),      // 25: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	14, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
@@ -2077,27 +2109,28 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	18, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
 	18, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
 	3,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
-	10, // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
-	2,  // 8: tutti.rows.FleetRun.farewell:type_name -> tutti.rows.FleetFarewell
-	19, // 9: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
-	18, // 10: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
-	18, // 11: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
-	20, // 12: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	21, // 13: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	18, // 14: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	22, // 15: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	18, // 16: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
-	20, // 17: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
-	11, // 18: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
-	0,  // 19: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
-	13, // 20: tutti.rows.FleetSilence.lags:type_name -> tutti.rows.FleetSilence.Lag
-	23, // 21: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	24, // 22: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 7: tutti.rows.FleetRun.folder:type_name -> tutti.v1.FileIdentity
+	10, // 8: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
+	2,  // 9: tutti.rows.FleetRun.farewell:type_name -> tutti.rows.FleetFarewell
+	20, // 10: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
+	18, // 11: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	18, // 12: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	21, // 13: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	22, // 14: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	18, // 15: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	23, // 16: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	18, // 17: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	21, // 18: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
+	11, // 19: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
+	0,  // 20: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
+	13, // 21: tutti.rows.FleetSilence.lags:type_name -> tutti.rows.FleetSilence.Lag
+	24, // 22: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	25, // 23: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }

@@ -90,6 +90,63 @@ func (NodeStep) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{0}
 }
 
+// Finding is the result of a look for a receipt.
+type Finding int32
+
+const (
+	// The look failed, or took too long.
+	Finding_FINDING_UNSPECIFIED Finding = 0
+	// The answer has the receipt's exit.
+	Finding_FINDING_FOUND Finding = 1
+	// The script's folder was read, and has no receipt.
+	Finding_FINDING_NONE Finding = 2
+	// The machine has no such folder, or has another one of that name.
+	Finding_FINDING_NO_FOLDER Finding = 3
+)
+
+// Enum value maps for Finding.
+var (
+	Finding_name = map[int32]string{
+		0: "FINDING_UNSPECIFIED",
+		1: "FINDING_FOUND",
+		2: "FINDING_NONE",
+		3: "FINDING_NO_FOLDER",
+	}
+	Finding_value = map[string]int32{
+		"FINDING_UNSPECIFIED": 0,
+		"FINDING_FOUND":       1,
+		"FINDING_NONE":        2,
+		"FINDING_NO_FOLDER":   3,
+	}
+)
+
+func (x Finding) Enum() *Finding {
+	p := new(Finding)
+	*p = x
+	return p
+}
+
+func (x Finding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Finding) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_agent_proto_enumTypes[1].Descriptor()
+}
+
+func (Finding) Type() protoreflect.EnumType {
+	return &file_tutti_wire_agent_proto_enumTypes[1]
+}
+
+func (x Finding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Finding.Descriptor instead.
+func (Finding) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{1}
+}
+
 type Chore_Kind int32
 
 const (
@@ -127,11 +184,11 @@ func (x Chore_Kind) String() string {
 }
 
 func (Chore_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_wire_agent_proto_enumTypes[1].Descriptor()
+	return file_tutti_wire_agent_proto_enumTypes[2].Descriptor()
 }
 
 func (Chore_Kind) Type() protoreflect.EnumType {
-	return &file_tutti_wire_agent_proto_enumTypes[1]
+	return &file_tutti_wire_agent_proto_enumTypes[2]
 }
 
 func (x Chore_Kind) Number() protoreflect.EnumNumber {
@@ -182,11 +239,11 @@ func (x ShareState_Phase) String() string {
 }
 
 func (ShareState_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_wire_agent_proto_enumTypes[2].Descriptor()
+	return file_tutti_wire_agent_proto_enumTypes[3].Descriptor()
 }
 
 func (ShareState_Phase) Type() protoreflect.EnumType {
-	return &file_tutti_wire_agent_proto_enumTypes[2]
+	return &file_tutti_wire_agent_proto_enumTypes[3]
 }
 
 func (x ShareState_Phase) Number() protoreflect.EnumNumber {
@@ -3112,8 +3169,13 @@ type Receipt struct {
 	// Agent is the silent one.
 	Agent int32 `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	// Task has only the owner, and what names the folder.
-	Task          *Task       `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
-	Exit          *ShareState `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
+	Task *Task       `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
+	Exit *ShareState `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Folder is the identity of the script's working folder, if that is known.
+	Folder *tuttiv1.FileIdentity `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Asked is the site time of a look, which its answer repeats.
+	Asked         int64   `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
+	Finding       Finding `protobuf:"varint,8,opt,name=finding,proto3,enum=tutti.wire.Finding" json:"finding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3181,6 +3243,27 @@ func (x *Receipt) GetExit() *ShareState {
 		return x.Exit
 	}
 	return nil
+}
+
+func (x *Receipt) GetFolder() *tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+func (x *Receipt) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Receipt) GetFinding() Finding {
+	if x != nil {
+		return x.Finding
+	}
+	return Finding_FINDING_UNSPECIFIED
 }
 
 // Knock asks an agent to try the endpoint of a share that stood by for a script, and whose own
@@ -3501,6 +3584,8 @@ type ShareState struct {
 	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
 	// Files has the identities of output and error.
 	Files []*tuttiv1.FileIdentity `protobuf:"bytes,8800,rep,name=files,proto3" json:"files,omitempty"`
+	// Folder is the identity of the script's working folder.
+	Folder *tuttiv1.FileIdentity `protobuf:"bytes,8801,opt,name=folder,proto3" json:"folder,omitempty"`
 	// Port is the one that was found when the share was armed, or zero.
 	Port int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	// Told is a digest of the node lists with which a script started, or zero.
@@ -3706,6 +3791,13 @@ func (x *ShareState) GetError() string {
 func (x *ShareState) GetFiles() []*tuttiv1.FileIdentity {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *ShareState) GetFolder() *tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Folder
 	}
 	return nil
 }
@@ -4381,13 +4473,16 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04Turn\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x06R\x06targetB\b\n" +
-	"\x06_share\"\x99\x01\n" +
+	"\x06_share\"\x8e\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
-	"\x04exit\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x04exit\"{\n" +
+	"\x04exit\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x04exit\x12.\n" +
+	"\x06folder\x18\x06 \x01(\v2\x16.tutti.v1.FileIdentityR\x06folder\x12\x14\n" +
+	"\x05asked\x18\a \x01(\x03R\x05asked\x12-\n" +
+	"\afinding\x18\b \x01(\x0e2\x13.tutti.wire.FindingR\afinding\"{\n" +
 	"\x05Knock\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x120\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
@@ -4410,7 +4505,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xa6\f\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xd7\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4428,7 +4523,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x120\n" +
 	"\bendpoint\x18\r \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12-\n" +
-	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12\x12\n" +
+	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12/\n" +
+	"\x06folder\x18\xe1D \x01(\v2\x16.tutti.v1.FileIdentityR\x06folder\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
@@ -4489,7 +4585,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x10NODE_STEP_STAGED\x10\x04\x12\x1a\n" +
 	"\x16NODE_STEP_STAGE_FAILED\x10\x05\x12\x15\n" +
 	"\x11NODE_STEP_TIDYING\x10\x06\x12\x12\n" +
-	"\x0eNODE_STEP_USED\x10\aB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x0eNODE_STEP_USED\x10\a*^\n" +
+	"\aFinding\x12\x17\n" +
+	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rFINDING_FOUND\x10\x01\x12\x10\n" +
+	"\fFINDING_NONE\x10\x02\x12\x15\n" +
+	"\x11FINDING_NO_FOLDER\x10\x03B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_agent_proto_rawDescOnce sync.Once
@@ -4503,150 +4604,154 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_agent_proto_rawDescData
 }
 
-var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),                // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),              // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0),        // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),              // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),         // 4: tutti.wire.PrepareNodes
-	(*RenewStageIns)(nil),        // 5: tutti.wire.RenewStageIns
-	(*ScriptPart)(nil),           // 6: tutti.wire.ScriptPart
-	(*DismissNodes)(nil),         // 7: tutti.wire.DismissNodes
-	(*RunEpilogs)(nil),           // 8: tutti.wire.RunEpilogs
-	(*NodeSteps)(nil),            // 9: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),         // 10: tutti.wire.NodePrograms
-	(*Chore)(nil),                // 11: tutti.wire.Chore
-	(*ChoreTime)(nil),            // 12: tutti.wire.ChoreTime
-	(*ArmShare)(nil),             // 13: tutti.wire.ArmShare
-	(*Window)(nil),               // 14: tutti.wire.Window
-	(*StartShare)(nil),           // 15: tutti.wire.StartShare
-	(*StartLabel)(nil),           // 16: tutti.wire.StartLabel
-	(*LastOrder)(nil),            // 17: tutti.wire.LastOrder
-	(*Setting)(nil),              // 18: tutti.wire.Setting
-	(*Slices)(nil),               // 19: tutti.wire.Slices
-	(*Endpoint)(nil),             // 20: tutti.wire.Endpoint
-	(*Roster)(nil),               // 21: tutti.wire.Roster
-	(*ExtendShare)(nil),          // 22: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),         // 23: tutti.wire.ProlongShare
-	(*RenewFences)(nil),          // 24: tutti.wire.RenewFences
-	(*Renewal)(nil),              // 25: tutti.wire.Renewal
-	(*KillShare)(nil),            // 26: tutti.wire.KillShare
-	(*ForgetShares)(nil),         // 27: tutti.wire.ForgetShares
-	(*ReadClock)(nil),            // 28: tutti.wire.ReadClock
-	(*FromAgent)(nil),            // 29: tutti.wire.FromAgent
-	(*Trouble)(nil),              // 30: tutti.wire.Trouble
-	(*TroublesSaved)(nil),        // 31: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),         // 32: tutti.wire.CheckMachine
-	(*Checked)(nil),              // 33: tutti.wire.Checked
-	(*Receipt)(nil),              // 34: tutti.wire.Receipt
-	(*Knock)(nil),                // 35: tutti.wire.Knock
-	(*SignalShare)(nil),          // 36: tutti.wire.SignalShare
-	(*CueShare)(nil),             // 37: tutti.wire.CueShare
-	(*Greeting)(nil),             // 38: tutti.wire.Greeting
-	(*ShareState)(nil),           // 39: tutti.wire.ShareState
-	(*Shed)(nil),                 // 40: tutti.wire.Shed
-	(*Progress)(nil),             // 41: tutti.wire.Progress
-	(*Checked_Turn)(nil),         // 42: tutti.wire.Checked.Turn
-	(*Poll)(nil),                 // 43: tutti.wire.Poll
-	(*Visit)(nil),                // 44: tutti.wire.Visit
-	(*CopyOrder)(nil),            // 45: tutti.wire.CopyOrder
-	(*Task)(nil),                 // 46: tutti.wire.Task
-	(*ShortFence)(nil),           // 47: tutti.wire.ShortFence
-	(*StartedKey)(nil),           // 48: tutti.wire.StartedKey
-	(*Meeting)(nil),              // 49: tutti.wire.Meeting
-	(*NodeList)(nil),             // 50: tutti.wire.NodeList
-	(*Place)(nil),                // 51: tutti.wire.Place
-	(Outcome)(0),                 // 52: tutti.wire.Outcome
-	(*Reach)(nil),                // 53: tutti.wire.Reach
-	(*CopyReport)(nil),           // 54: tutti.wire.CopyReport
-	(*Signals)(nil),              // 55: tutti.wire.Signals
+	(Finding)(0),                 // 1: tutti.wire.Finding
+	(Chore_Kind)(0),              // 2: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0),        // 3: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),              // 4: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),         // 5: tutti.wire.PrepareNodes
+	(*RenewStageIns)(nil),        // 6: tutti.wire.RenewStageIns
+	(*ScriptPart)(nil),           // 7: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),         // 8: tutti.wire.DismissNodes
+	(*RunEpilogs)(nil),           // 9: tutti.wire.RunEpilogs
+	(*NodeSteps)(nil),            // 10: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),         // 11: tutti.wire.NodePrograms
+	(*Chore)(nil),                // 12: tutti.wire.Chore
+	(*ChoreTime)(nil),            // 13: tutti.wire.ChoreTime
+	(*ArmShare)(nil),             // 14: tutti.wire.ArmShare
+	(*Window)(nil),               // 15: tutti.wire.Window
+	(*StartShare)(nil),           // 16: tutti.wire.StartShare
+	(*StartLabel)(nil),           // 17: tutti.wire.StartLabel
+	(*LastOrder)(nil),            // 18: tutti.wire.LastOrder
+	(*Setting)(nil),              // 19: tutti.wire.Setting
+	(*Slices)(nil),               // 20: tutti.wire.Slices
+	(*Endpoint)(nil),             // 21: tutti.wire.Endpoint
+	(*Roster)(nil),               // 22: tutti.wire.Roster
+	(*ExtendShare)(nil),          // 23: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),         // 24: tutti.wire.ProlongShare
+	(*RenewFences)(nil),          // 25: tutti.wire.RenewFences
+	(*Renewal)(nil),              // 26: tutti.wire.Renewal
+	(*KillShare)(nil),            // 27: tutti.wire.KillShare
+	(*ForgetShares)(nil),         // 28: tutti.wire.ForgetShares
+	(*ReadClock)(nil),            // 29: tutti.wire.ReadClock
+	(*FromAgent)(nil),            // 30: tutti.wire.FromAgent
+	(*Trouble)(nil),              // 31: tutti.wire.Trouble
+	(*TroublesSaved)(nil),        // 32: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),         // 33: tutti.wire.CheckMachine
+	(*Checked)(nil),              // 34: tutti.wire.Checked
+	(*Receipt)(nil),              // 35: tutti.wire.Receipt
+	(*Knock)(nil),                // 36: tutti.wire.Knock
+	(*SignalShare)(nil),          // 37: tutti.wire.SignalShare
+	(*CueShare)(nil),             // 38: tutti.wire.CueShare
+	(*Greeting)(nil),             // 39: tutti.wire.Greeting
+	(*ShareState)(nil),           // 40: tutti.wire.ShareState
+	(*Shed)(nil),                 // 41: tutti.wire.Shed
+	(*Progress)(nil),             // 42: tutti.wire.Progress
+	(*Checked_Turn)(nil),         // 43: tutti.wire.Checked.Turn
+	(*Poll)(nil),                 // 44: tutti.wire.Poll
+	(*Visit)(nil),                // 45: tutti.wire.Visit
+	(*CopyOrder)(nil),            // 46: tutti.wire.CopyOrder
+	(*Task)(nil),                 // 47: tutti.wire.Task
+	(*ShortFence)(nil),           // 48: tutti.wire.ShortFence
+	(*StartedKey)(nil),           // 49: tutti.wire.StartedKey
+	(*Meeting)(nil),              // 50: tutti.wire.Meeting
+	(*NodeList)(nil),             // 51: tutti.wire.NodeList
+	(*Place)(nil),                // 52: tutti.wire.Place
+	(Outcome)(0),                 // 53: tutti.wire.Outcome
+	(*Reach)(nil),                // 54: tutti.wire.Reach
+	(*CopyReport)(nil),           // 55: tutti.wire.CopyReport
 	(*tuttiv1.FileIdentity)(nil), // 56: tutti.v1.FileIdentity
-	(*End)(nil),                  // 57: tutti.wire.End
-	(Wish)(0),                    // 58: tutti.wire.Wish
+	(*Signals)(nil),              // 57: tutti.wire.Signals
+	(*End)(nil),                  // 58: tutti.wire.End
+	(Wish)(0),                    // 59: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	13, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
-	15, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	22, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	26, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	27, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	28, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	21, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	24, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	43, // 8: tutti.wire.ToAgent.poll:type_name -> tutti.wire.Poll
-	32, // 9: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	36, // 10: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	35, // 11: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	34, // 12: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
-	4,  // 13: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
-	7,  // 14: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
-	6,  // 15: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	31, // 16: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	44, // 17: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	37, // 18: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	23, // 19: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
-	5,  // 20: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
-	8,  // 21: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
-	41, // 22: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
-	45, // 23: tutti.wire.ToAgent.copy:type_name -> tutti.wire.CopyOrder
-	15, // 24: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	14, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	16, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	23, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	27, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	28, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	29, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	22, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	25, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	44, // 8: tutti.wire.ToAgent.poll:type_name -> tutti.wire.Poll
+	33, // 9: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	37, // 10: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	36, // 11: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	35, // 12: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
+	5,  // 13: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
+	8,  // 14: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	7,  // 15: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
+	32, // 16: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	45, // 17: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	38, // 18: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	24, // 19: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	6,  // 20: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
+	9,  // 21: tutti.wire.ToAgent.run_epilogs:type_name -> tutti.wire.RunEpilogs
+	42, // 22: tutti.wire.ToAgent.progress:type_name -> tutti.wire.Progress
+	46, // 23: tutti.wire.ToAgent.copy:type_name -> tutti.wire.CopyOrder
+	16, // 24: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
 	0,  // 25: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	39, // 26: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 27: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	15, // 28: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	39, // 29: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 30: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 31: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	16, // 32: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
-	15, // 33: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
-	46, // 34: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	14, // 35: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	18, // 36: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	47, // 37: tutti.wire.StartShare.short_fence:type_name -> tutti.wire.ShortFence
-	48, // 38: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
-	49, // 39: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	19, // 40: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	20, // 41: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	50, // 42: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	51, // 43: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	25, // 44: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	52, // 45: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	17, // 46: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
-	38, // 47: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	39, // 48: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	43, // 49: tutti.wire.FromAgent.polled:type_name -> tutti.wire.Poll
-	53, // 50: tutti.wire.FromAgent.reach:type_name -> tutti.wire.Reach
-	33, // 51: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	35, // 52: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	34, // 53: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
-	54, // 54: tutti.wire.FromAgent.copied:type_name -> tutti.wire.CopyReport
-	30, // 55: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	9,  // 56: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	12, // 57: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	10, // 58: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 59: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	15, // 60: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	42, // 61: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
-	46, // 62: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
-	39, // 63: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
-	20, // 64: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	55, // 65: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	41, // 66: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
-	2,  // 67: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	52, // 68: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	20, // 69: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	56, // 70: tutti.wire.ShareState.files:type_name -> tutti.v1.FileIdentity
-	57, // 71: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	40, // 72: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	58, // 73: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	16, // 74: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	40, // 26: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	2,  // 27: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	16, // 28: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	40, // 29: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	2,  // 30: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	5,  // 31: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	17, // 32: tutti.wire.StartShare.label:type_name -> tutti.wire.StartLabel
+	16, // 33: tutti.wire.StartShare.for_epilog:type_name -> tutti.wire.StartShare
+	47, // 34: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	15, // 35: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	19, // 36: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	48, // 37: tutti.wire.StartShare.short_fence:type_name -> tutti.wire.ShortFence
+	49, // 38: tutti.wire.StartLabel.key:type_name -> tutti.wire.StartedKey
+	50, // 39: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	20, // 40: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	21, // 41: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	51, // 42: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	52, // 43: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	26, // 44: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	53, // 45: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	18, // 46: tutti.wire.FromAgent.last_orders:type_name -> tutti.wire.LastOrder
+	39, // 47: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	40, // 48: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	44, // 49: tutti.wire.FromAgent.polled:type_name -> tutti.wire.Poll
+	54, // 50: tutti.wire.FromAgent.reach:type_name -> tutti.wire.Reach
+	34, // 51: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	36, // 52: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	35, // 53: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	55, // 54: tutti.wire.FromAgent.copied:type_name -> tutti.wire.CopyReport
+	31, // 55: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	10, // 56: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	13, // 57: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	11, // 58: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	7,  // 59: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	16, // 60: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	43, // 61: tutti.wire.Checked.turns:type_name -> tutti.wire.Checked.Turn
+	47, // 62: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	40, // 63: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	56, // 64: tutti.wire.Receipt.folder:type_name -> tutti.v1.FileIdentity
+	1,  // 65: tutti.wire.Receipt.finding:type_name -> tutti.wire.Finding
+	21, // 66: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	57, // 67: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	42, // 68: tutti.wire.Greeting.progress:type_name -> tutti.wire.Progress
+	3,  // 69: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	53, // 70: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	21, // 71: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	56, // 72: tutti.wire.ShareState.files:type_name -> tutti.v1.FileIdentity
+	56, // 73: tutti.wire.ShareState.folder:type_name -> tutti.v1.FileIdentity
+	58, // 74: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	41, // 75: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	59, // 76: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	17, // 77: tutti.wire.ShareState.label:type_name -> tutti.wire.StartLabel
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -4692,7 +4797,7 @@ func file_tutti_wire_agent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,

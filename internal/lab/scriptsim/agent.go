@@ -182,10 +182,13 @@ func (a *Agent) Knock(endpoint *wire.Endpoint, opened func()) {
 }
 
 // FindReceipt implements agent.Scripts.
-func (a *Agent) FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState)) {
-	exit := a.world.receipts[blank.Share]
+func (a *Agent) FindReceipt(blank *wire.Receipt, done func(wire.Finding, *wire.ShareState)) {
+	finding, exit := wire.Finding_FINDING_NONE, a.world.receipts[blank.Share]
+	if exit != nil {
+		finding = wire.Finding_FINDING_FOUND
+	}
 	a.host.Logf("looks for the receipt of job %d: %v", blank.Job, exit)
-	a.post(func() { found(exit) })
+	a.post(func() { done(finding, exit) })
 }
 
 // Forget implements agent.Scripts.

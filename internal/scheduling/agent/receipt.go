@@ -26,17 +26,17 @@ func Receipted(end *wire.ShareState) *wire.ShareState {
 	}
 }
 
-// findReceipt answers even if there is none.
+// findReceipt answers whatever it finds. An agent that runs no scripts knows that none has left one.
 func (a *Agent) findReceipt(blank *wire.Receipt) {
-	answer := func(exit *wire.ShareState) {
-		receipt := &wire.Receipt{Share: blank.Share, Agent: blank.Agent}
-		if exit.GetShare() == blank.Share {
+	answer := func(finding wire.Finding, exit *wire.ShareState) {
+		receipt := &wire.Receipt{Share: blank.Share, Agent: blank.Agent, Asked: blank.Asked, Finding: finding}
+		if finding == wire.Finding_FINDING_FOUND {
 			receipt.Exit = Receipted(exit)
 		}
 		a.send(&wire.FromAgent{Receipt: receipt})
 	}
 	if a.scripts == nil {
-		answer(nil)
+		answer(wire.Finding_FINDING_NONE, nil)
 	} else {
 		a.scripts.FindReceipt(blank, answer)
 	}

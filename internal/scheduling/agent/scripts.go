@@ -33,8 +33,8 @@ type Scripts interface {
 	Check(launch *wire.StartShare, done func(*wire.Checked))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
-	// FindReceipt calls found, as part of a later batch, with the exit in that receipt, or nil if there is none.
-	FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState))
+	// FindReceipt looks for one, and calls done as part of a later batch. The exit is that of a receipt that was found.
+	FindReceipt(blank *wire.Receipt, done func(finding wire.Finding, exit *wire.ShareState))
 	// Visit meets a visitor. Share is the job's on the visit's node, or zero.
 	Visit(visit *wire.Visit, share uint64)
 	// Forget drops what is kept of a script that has ended.
@@ -70,7 +70,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		return
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
-	s.state.Files = news.Files
+	s.state.Files, s.state.Folder = news.Files, news.Folder
 	s.state.Told, s.state.Exit, s.state.Misfired, s.state.ExitIgnored = news.Told, news.Exit, news.Misfired, news.ExitIgnored
 	s.state.Wish, s.state.Limit, s.state.Unreached, s.state.CutFrom = news.Wish, news.Limit, news.Unreached, news.CutFrom
 	s.state.Undelivered = news.Undelivered

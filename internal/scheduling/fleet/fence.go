@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -177,9 +178,10 @@ func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
 		f.saveShare(s)
 	}
 	if frozen += s.row.Recruit.GetFrozen(); frozen > r.row.Frozen {
+		r.row.FrozenFrom = int64(f.siteTime(s.agent, cmp.Or(core.Time(state.Ended), s.agent.reading()))) - frozen
 		r.row.Frozen, f.revise(r).Frozen = frozen, frozen
 	}
-	if s.frozen || frozen > r.row.Overtime || r.scriptFrozen() {
+	if s.frozen || frozen > r.row.Overtime {
 		f.thawSoon(r)
 	}
 }

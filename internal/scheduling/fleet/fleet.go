@@ -93,7 +93,6 @@ type Fleet struct {
 	stepping
 	power   power
 	polling polling
-	search  lateSearch
 	// unsaved has the reasons whose drains have changed in this batch.
 	unsaved map[string][]int32
 	// misfires has the latest, oldest first.

@@ -71,9 +71,8 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		s.asked = 0 // The inventory answers no order to arm.
 		f.dropInquiry(s)
 	}
-	f.hearInventory(p, inventory.Shares)
+	f.hearReport(p, inventory.Shares)
 	f.reconcileLost(p, states)
-	f.lookBeforeWork(p)
 	for _, s := range shares {
 		if s.run.Status.Silence != nil {
 			f.reviewSoon(s.run)

@@ -29,7 +29,9 @@ func (s *stubborn) Forget(uint64)                                      {}
 
 func (s *stubborn) Knock(*wire.Endpoint, func()) {}
 
-func (s *stubborn) FindReceipt(_ *wire.Receipt, found func(*wire.ShareState)) { found(nil) }
+func (s *stubborn) FindReceipt(_ *wire.Receipt, done func(wire.Finding, *wire.ShareState)) {
+	done(wire.Finding_FINDING_NONE, nil)
+}
 
 func (s *stubborn) Release(uint64) { s.port = 0 }
 

@@ -13,7 +13,7 @@ import (
 // A slowLooker never says whether there is a receipt.
 type slowLooker struct{ agent.Scripts }
 
-func (slowLooker) FindReceipt(*wire.Receipt, func(*wire.ShareState)) {}
+func (slowLooker) FindReceipt(*wire.Receipt, func(wire.Finding, *wire.ShareState)) {}
 
 func TestADeadMachineIsFreeThoughTheWaitForTheLooksIsBroken(t *testing.T) {
 	for bits := range 4 {

@@ -126,9 +126,8 @@ func (f *Fleet) loadLost(r *Run, row *rows.FleetShare) {
 	if row.Presumed == nil && !row.Stopped && !s.hasLeft() { // It is of formats 1 to 4.
 		row.Presumed = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: r.Status.Detail, CostsTry: true}
 	}
-	if f.enrolLost(s); row.Unsought {
-		f.search.unsought = append(f.search.unsought, s)
-	}
+	r.row.ReceiptUnknown, row.Unsought = r.row.ReceiptUnknown || row.Unsought, false
+	f.enrolLost(s)
 }
 
 // lostOn returns an agent's lost shares, in a fixed order.
@@ -159,10 +158,9 @@ func (f *Fleet) reviewLost(r *Run) core.Time {
 		case row.Fence == 0:
 		case row.Fence > now || lifted == f.slice:
 			fence, next = max(fence, row.Fence), min(next, core.Time(row.Fence))
-		case f.awaitsLooks(s):
+		case s.awaitsSearch():
 			fence = max(fence, row.Fence)
 		default:
-			f.noteUnsought(s)
 			f.liftFence(s)
 			lifted++
 		}
@@ -189,8 +187,18 @@ func (f *Fleet) liftFence(s *share) {
 	}
 }
 
+// endFence takes word that a lost share has stopped. Its fence still stands until any receipt has been searched for.
+func (f *Fleet) endFence(s *share) {
+	if s.awaitsSearch() {
+		s.row.Fence = min(s.row.Fence, int64(f.env.Now().Add(-receiptLag)))
+	} else {
+		s.row.Fence = 0
+	}
+	f.saveShare(s)
+}
+
 func (f *Fleet) killLost(s *share) {
-	order := &wire.KillShare{Share: s.row.Id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: s.row.Fence == 0}
+	order := &wire.KillShare{Share: s.row.Id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: core.Time(s.row.Fence) <= f.env.Now()}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 }
 
@@ -242,7 +250,7 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 		f.noteRan(s, state)
 		f.save(s.run)
 	}
-	f.hearLaunch(s.run, state)
+	f.hearLaunch(s, state)
 	f.hearUndelivered(s, state)
 	switch {
 	case s.mayOutlive(state):
@@ -342,12 +350,12 @@ func (f *Fleet) bury(p *peer) {
 	f.buryTraces(p)
 	for _, s := range f.sharesOn(p) {
 		if s.mayStart() && !s.row.Kept {
-			f.giveUp(s, 0, s.failure(f.hostList(s.row.Nodes)+" was declared dead"))
+			f.giveUp(s, f.env.Now(), s.failure(f.hostList(s.row.Nodes)+" was declared dead"))
 		}
 	}
 	for _, s := range lostOn(p) {
-		s.row.Dead, s.row.Fence = true, 0
-		f.saveShare(s)
+		s.row.Dead = true
+		f.endFence(s)
 		f.reviewAt(s.run, f.env.Now())
 	}
 }

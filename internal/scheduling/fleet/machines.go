@@ -15,7 +15,7 @@ import (
 // Lingering lists, in order, the agents whose nodes have all been removed, and may still have work.
 func (f *Fleet) Lingering() (agents []int32) {
 	for i := range f.agents {
-		if p := &f.agents[i]; f.cluster.Vacant(p.number) && len(f.sharesOn(p))+len(fencedOn(p))+len(p.strays) > 0 {
+		if p := &f.agents[i]; f.cluster.Vacant(p.number) && len(f.sharesOn(p))+len(f.fencedOn(p))+len(p.strays) > 0 {
 			agents = append(agents, int32(p.number))
 		}
 	}

@@ -63,6 +63,8 @@ func (f *Fleet) dispensable(s *share) bool {
 	switch {
 	case !jobspec.Outlives(row.Task.OnNodeLoss) || r.Status.Started == 0 || s.row.Stopped || s.row.Exit != nil:
 		return false
+	case row.ReceiptUnknown && s.runsScript():
+		return false // It may have completed.
 	case row.Whole && row.Own != nil:
 		return false // It answered the script's roll call, which already clears it.
 	case r.changed() && int(row.Spare) < len(s.row.Nodes):

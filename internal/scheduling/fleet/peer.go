@@ -81,13 +81,12 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 			f.hearOpened(knock)
 		}
 		if receipt := report.GetReceipt(); receipt != nil {
-			f.hearReceipt(receipt)
-			f.hearLateLook(p)
+			f.hearLook(p, receipt)
 		}
 		if answer := report.GetPolled(); answer != nil {
 			f.hearPoll(p, answer)
 		}
-		f.hearAll(p, report.GetShares())
+		f.hearReport(p, report.GetShares())
 		if reach := report.GetReach(); reach != nil {
 			p.reach = reach
 			f.reviewTurns(p)

@@ -99,7 +99,9 @@ func (f *Fleet) hearPoll(from *peer, answer *wire.Poll) {
 		p.spells[int32(from.number)] = spell{now - core.Time(answer.Ago[i]), min(core.Time(answer.Asked), now)}
 		for _, s := range lostOn(p) {
 			if stopped := f.passedShortFence(s); stopped != core.Never {
-				f.shortenFence(s, stopped)
+				s.row.Fence = int64(stopped)
+				f.saveShare(s)
+				f.reviewSoon(s.run)
 			}
 		}
 	}
@@ -125,19 +127,4 @@ func (f *Fleet) passedShortFence(s *share) core.Time {
 		}
 	}
 	return stopped
-}
-
-// shortenFence ends the wait for a lost share, as soon as a receipt that it left before it stopped has been looked for.
-func (f *Fleet) shortenFence(s *share, stopped core.Time) {
-	fence := f.env.Now()
-	if s.mayHaveReceipt() && s.nextLook.Add(leastLookGap/2) < stopped {
-		f.lookAtOnce(s)
-		fence = fence.Add(leastLookGap / 2)
-		s.nextLook = fence
-	}
-	if int64(fence) < s.row.Fence {
-		s.row.Fence = int64(fence)
-		f.saveShare(s)
-		f.reviewSoon(s.run)
-	}
 }

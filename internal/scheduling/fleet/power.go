@@ -62,7 +62,7 @@ func (f *Fleet) switchOffSoon() {
 func (f *Fleet) switchOffDue() {
 	var fenced []*peer
 	for i := range f.agents {
-		if p := &f.agents[i]; len(p.lost) > 0 && fencedOn(p) != nil {
+		if p := &f.agents[i]; len(p.lost) > 0 && f.fencedOn(p) != nil {
 			fenced = append(fenced, p)
 		}
 	}
@@ -82,10 +82,11 @@ func (f *Fleet) switchOffDue() {
 
 // fencedOn returns the shares that an agent's present silence has lost, and that may still be running. One
 // that was lost before it may be on another machine, which this one has replaced.
-func fencedOn(p *peer) []*share {
+func (f *Fleet) fencedOn(p *peer) []*share {
 	var fenced []*share
+	now := f.env.Now()
 	for _, s := range lostOn(p) {
-		if p.state == silent && s.row.Fence != 0 && core.Time(s.row.GivenUp) >= p.foundSilent {
+		if p.state == silent && core.Time(s.row.Fence) > now && core.Time(s.row.GivenUp) >= p.foundSilent {
 			fenced = append(fenced, s)
 		}
 	}
@@ -117,7 +118,7 @@ func (f *Fleet) maySwitchOff(p *peer) bool {
 	spared := func(s *share) bool {
 		return s.run.row.Task.NoRequeue || s.run.Status.ExitedWithZero || slices.ContainsFunc(s.row.Nodes, removed)
 	}
-	fenced := fencedOn(p)
+	fenced := f.fencedOn(p)
 	return fenced != nil && !p.misplaced && !slices.ContainsFunc(f.sharesOn(p), wanted) && !slices.ContainsFunc(fenced, spared)
 }
 
@@ -136,7 +137,7 @@ func (f *Fleet) switchOff(p *peer) {
 		f.keepOut(p, how, earlier)
 		f.sendCheck(p, nil)
 	}
-	fenced := fencedOn(p)
+	fenced := f.fencedOn(p)
 	f.saveShare(fenced[0]) // An admin may have drained every node, and something must be saved.
 	f.env.WhenSaved(func() {
 		if f.mayBeCutOff() || !f.maySwitchOff(p) {
@@ -152,7 +153,7 @@ func (f *Fleet) switchOff(p *peer) {
 			end("was switched off", 0)
 			for _, s := range fenced {
 				if p.lost[s.row.Id] == s {
-					f.liftFence(s)
+					f.endFence(s)
 					f.reviewSoon(s.run)
 				}
 			}

@@ -38,7 +38,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	if r.script != nil && state.Phase == wire.ShareState_PHASE_RUNNING {
 		f.hearEndpoint(s, state.Endpoint)
 	}
-	f.hearLaunch(r, state)
+	f.hearLaunch(s, state)
 	f.hearUndelivered(s, state)
 	f.hearReadiness(s, state)
 	f.hearLimit(s, state)
@@ -81,10 +81,18 @@ func (f *Fleet) hearWish(r *Run, state *wire.ShareState) {
 }
 
 // hearLaunch takes what a script's agent says of how it was started.
-func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
+func (f *Fleet) hearLaunch(s *share, state *wire.ShareState) {
+	r := s.run
 	if state.Output != "" && !jobspec.HasFiles(r.Status, state.Output, state.Files) {
 		status := f.revise(r)
 		status.Output, status.Error, status.Files = state.Output, state.Error, state.Files
+	}
+	if state.Folder != nil && !proto.Equal(state.Folder, r.row.Folder) {
+		r.row.Folder = state.Folder
+		f.save(r)
+	}
+	if s.runsScript() && state.Ran && !state.Inferred {
+		f.noteReceiptUnknown(r, false) // Its own watchdog knows better.
 	}
 	if state.Told != 0 && state.Told != r.Status.Told && !r.changed() {
 		f.revise(r).Told = state.Told
@@ -136,6 +144,9 @@ func (f *Fleet) progress(r *Run) {
 		}
 		f.noteLease(r)
 		f.noteLimit(r)
+		if r.scriptFrozen() {
+			f.thawSoon(r) // The share that it waits for may have been thawed, or have left.
+		}
 	}
 	if r.Status.Ended == 0 && !r.mending() && (r.size() == 0 || r.outlasted(f.env.Now())) {
 		f.presume(r)

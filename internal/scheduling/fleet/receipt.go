@@ -8,24 +8,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// A script that completes on a silent machine leaves a receipt in its working folder. Other agents look for that
-// just before the job could run again. They take turns, since any may lack the folder, or be slow.
+// A script that completes on a silent machine leaves a receipt in its working folder. Other agents look for it
+// shortly before the script is given up, which spares its job the loss. Only a search can show that there is none.
 const (
 	firstLook    = 16 * time.Second
 	leastLookGap = time.Second
-	lookers      = 5
-	// staleLooks is a lapse after which the looks so far count for nothing.
-	staleLooks = firstLook / 2
-	// lookPatience is how long the loss of a share which its agent lacks waits for the looks. Until
-	// one is answered they are repeated, for up to mostLookPatience.
-	lookPatience     = 3 * time.Second
-	mostLookPatience = 15 * time.Second
+	// receiptLag is how long after a script has surely stopped it may still leave a receipt.
+	receiptLag = 500 * time.Millisecond
 )
 
 // seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
@@ -37,31 +31,27 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 	if due := max(rerun.Add(-firstLook), s.nextLook); now < due {
 		return due
 	}
-	if now.Sub(s.nextLook) > staleLooks {
-		s.asks = 0
-	}
-	gap := staleLooks / 2
-	if f.lookForReceipt(s) {
-		s.asks, gap = s.asks+1, leastLookGap
-	}
-	s.nextLook = now.Add(max(gap, rerun.Sub(now)/2))
+	f.lookForReceipt(s)
+	s.nextLook = now.Add(max(leastLookGap, rerun.Sub(now)/2))
 	return s.nextLook
 }
 
-// awaitsLooks reports whether a lost share must keep a fence that has passed, because its receipt
-// has yet to be looked for. It never waits for a machine to do that.
-func (f *Fleet) awaitsLooks(s *share) bool {
-	r, late := s.run, f.env.Now().Sub(s.nextLook)
-	if s != r.lostLead || !s.mayHaveReceipt() || r.pastCaring() || f.nobodyCanLook() {
-		return false
-	}
-	return s.asks < lookers || late < 0 || late > staleLooks
+// owesSearch reports whether a lost share's job could run again but for a receipt that nobody has ruled out.
+func (s *share) owesSearch() bool {
+	r := s.run
+	return s == r.lostLead && s.mayHaveReceipt() && !r.pastCaring() && (s.row.Fence != 0 || r.row.ReceiptUnknown)
+}
+
+// awaitsSearch reports whether a lost share keeps a fence that has passed. A job that is held for want of an answer needs none.
+func (s *share) awaitsSearch() bool {
+	held := s.run.row.ReceiptUnknown && s.run.over()
+	return !held && (s.owesSearch() || s.search != nil)
 }
 
 // AwaitsReceipt reports whether a run keeps its fence for that.
 func (f *Fleet) AwaitsReceipt(id RunID) bool {
 	r := f.runs[id]
-	return r != nil && r.lostLead != nil && r.lostLead.row.Fence != 0 && f.awaitsLooks(r.lostLead)
+	return r != nil && r.lostLead != nil && r.lostLead.row.Fence != 0 && r.lostLead.awaitsSearch()
 }
 
 // mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once, and so may one with a short fence.
@@ -82,7 +72,7 @@ func (s *share) leavesReceipt() bool {
 	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil
 }
 
-// lacked reports whether the share, or its true end, was missing from its agent's latest inventory, and awaits the looks.
+// lacked reports whether the share, or its true end, was missing from what its agent has said in this session.
 func (s *share) lacked() bool { return s.lackedAt != 0 && s.lackedAt == s.agent.welcomedAt }
 
 // untold reports whether only a receipt can tell of the share.
@@ -90,42 +80,29 @@ func (s *share) untold() bool {
 	return s.agent.state == silent || s.lacked() || s.agent.state == present && s.leftBehind()
 }
 
-// lookForReceipt reports whether any agent could be asked.
-func (f *Fleet) lookForReceipt(s *share) bool {
-	if !s.untold() {
-		return false
-	}
-	by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers))
-	if by != nil {
+// lookForReceipt asks one agent, and another each time.
+func (f *Fleet) lookForReceipt(s *share) {
+	if by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers)); by != nil && s.untold() {
 		f.askForReceipt(by, s)
 	}
-	s.looks++
-	return by != nil
 }
 
 func (f *Fleet) askForReceipt(by *peer, s *share) {
 	blank := agent.BlankReceipt(s.row.Id, s.row.Job, s.run.row.Task, cmp.Or(s.row.Folder, s.run.script))
-	blank.Agent = int32(s.agent.number)
-	s.unanswered++
+	blank.Agent, blank.Folder, blank.Asked = int32(s.agent.number), s.run.row.Folder, int64(f.env.Now())
+	s.looks++
 	f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
-}
-
-// lookAtOnce is for when there is no time to take turns.
-func (f *Fleet) lookAtOnce(s *share) {
-	for range min(lookers, len(f.agents)) {
-		f.lookForReceipt(s)
-	}
 }
 
 // worthLooks reports whether a share may have left a receipt that has not been looked for.
 func (s *share) worthLooks() bool {
 	r := s.run
-	sought := s.sought || s.row.GivenUp != 0 && s.row.Fence == 0 && !r.row.Task.NoRequeue
+	sought := s.sought || s.row.GivenUp != 0 && s.row.Fence == 0 && !r.row.Task.NoRequeue && !r.row.ReceiptUnknown
 	return !sought && s.leavesReceipt() && (s == r.lead || s == r.lostLead) && !r.pastCaring()
 }
 
-// hearInventory puts off each loss that the agent has only inferred, since the script may have completed and its record not say so.
-func (f *Fleet) hearInventory(p *peer, states []*wire.ShareState) {
+// hearReport puts off each loss that the agent has only inferred, since the script may have completed and its record not say so.
+func (f *Fleet) hearReport(p *peer, states []*wire.ShareState) {
 	f.hearAll(p, slices.DeleteFunc(slices.Clone(states), func(end *wire.ShareState) bool {
 		s := f.shareNamed(int32(p.number), end.Share)
 		if s == nil || !end.Inferred || !jobspec.Lost(end.Outcome) || s.row.Kept || s.row.Stopped || s.leftBehind() || !s.worthLooks() {
@@ -151,39 +128,19 @@ func (f *Fleet) afterLooks(s *share, writeOff func(*share)) {
 	}
 }
 
-// lookFirst has a share's receipt looked for, and then goes on. No answer is no proof that there is none, so
-// if the agent falls silent or sends another inventory, that takes the place of this one.
+// lookFirst searches for a share's receipt, and then goes on. If its agent falls silent or sends another
+// inventory meanwhile, that takes the place of what it has said.
 func (f *Fleet) lookFirst(s *share, then func()) {
-	inventory := s.agent.welcomedAt
-	s.lackedAt, s.unanswered, s.answered = inventory, 0, false
+	session := s.agent.welcomedAt
+	s.lackedAt = session
 	s.row.InTouch = proto.Int64(int64(s.lastedInTouch()))
 	f.saveShare(s)
 	s.stalled = s.vouchedFor() // It must not be shown as running meanwhile.
-	awaited := func() bool {
-		return s.lacked() && s.lackedAt == inventory && !s.sought && f.shareNamed(int32(s.agent.number), s.row.Id) == s
-	}
-	s.looked = func() {
-		if awaited() {
-			s.sought = true
-			then()
-			f.reviewSoon(s.run)
-		}
-	}
-	var look func(waited time.Duration)
-	look = func(waited time.Duration) {
-		switch {
-		case !awaited():
-		case s.answered && waited >= lookPatience || waited >= mostLookPatience && s.agent.state == present:
-			s.looked()
-		case s.answered || s.agent.state == present:
-			f.timers.Set(&timers.Timer{}, f.env.Now().Add(leastLookGap), func() { look(waited + leastLookGap) })
-			if !s.answered {
-				f.lookAtOnce(s)
-			}
-		}
-	}
-	f.askForReceipt(s.agent, s)
-	look(0)
+	wanted := func() bool { return s.agent.welcomedAt == session && s.agent.state == present && !s.sought }
+	f.beginSearch(s, wanted, func() {
+		s.sought = true
+		then()
+	})
 }
 
 // SeekReceipts has those of some nodes looked for, before they are declared dead. It reports whether there may be any.
@@ -195,9 +152,11 @@ func (f *Fleet) SeekReceipts(nodes []int32) (sought bool) {
 			continue
 		}
 		seen[p] = true
-		for _, s := range append(f.sharesOn(p), fencedOn(p)...) {
+		for _, s := range append(f.sharesOn(p), f.fencedOn(p)...) {
 			if s.mayHaveReceipt() {
-				f.lookAtOnce(s)
+				for range min(lookers, len(f.agents)) {
+					f.lookForReceipt(s)
+				}
 				sought = true
 			}
 		}
@@ -212,26 +171,35 @@ func (s *share) noteFolder() {
 	}
 }
 
-// seekLostReceipt is seekReceipt for a script that has been given up.
+// seekLostReceipt is seekReceipt for a script that has been given up, until it is time for the search.
 func (f *Fleet) seekLostReceipt(r *Run) core.Time {
-	if s := r.lostLead; s != nil && s.row.Fence != 0 {
-		return f.seekReceipt(s, core.Time(s.row.Fence))
+	s, now := r.lostLead, f.env.Now()
+	if s == nil || s.search != nil || !s.owesSearch() {
+		return core.Never
 	}
+	if fence := core.Time(s.row.Fence); now < fence.Add(receiptLag) {
+		return min(fence.Add(receiptLag), f.seekReceipt(s, fence))
+	}
+	// A jump of site time puts the fence off again.
+	f.beginSearch(s, func() bool { return s.owesSearch() && core.Time(s.row.Fence) <= now }, func() {
+		if !r.row.ReceiptUnknown {
+			f.liftFence(s)
+		}
+	})
 	return core.Never
 }
 
-// hearReceipt takes the answer to a look, which has no exit if nothing was found.
-func (f *Fleet) hearReceipt(receipt *wire.Receipt) {
-	s := f.shareNamed(receipt.Agent, receipt.Share)
-	if s == nil || s.looks == 0 || !s.untold() {
+// hearLook takes an agent's answer to one.
+func (f *Fleet) hearLook(from *peer, answer *wire.Receipt) {
+	s := f.shareNamed(answer.Agent, answer.Share)
+	if s == nil || s.looks == 0 {
 		return
 	}
-	if receipt.Exit.GetShare() == s.row.Id {
-		f.takeReceipt(s, receipt)
+	if answer.Exit.GetShare() == s.row.Id && s.untold() {
+		f.takeReceipt(s, answer)
 	}
-	s.unanswered, s.answered = s.unanswered-1, true
-	if s.lacked() && s.unanswered == 0 {
-		s.looked()
+	if q := s.search; q != nil && (core.Time(answer.Asked) >= q.began || answer.Exit != nil) {
+		f.weighLook(s, from, answer.Finding)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestAFenceThatPassesWithNoLeaderWaitsForALookAtTheReceipt(t *testing.T) {
 	w.hosts[1].hangUp()
 	w.pass(time.Hour)
 	w.failOver()
-	w.connect(w.hosts[1])
+	w.bootLooker(w.hosts[1], &looker{delay: 3 * time.Second, finding: wire.Finding_FINDING_NONE})
 	if w.pass(2 * time.Second); w.status(job1).Fence == 0 {
 		t.Error("the job may run again, and nobody has had time to look")
 	}
@@ -28,24 +28,26 @@ func TestAFenceThatPassesWithNoLeaderWaitsForALookAtTheReceipt(t *testing.T) {
 	}
 }
 
-func TestAMachineThatReturnsToASilentClusterTakesNoWorkUntilItHasLookedForReceipts(t *testing.T) {
+func TestAJobOnASilentClusterIsHeldUntilAMachineHasLookedForItsReceipt(t *testing.T) {
 	w := newWorld(t, newCluster(2, 1, 1))
 	plot{limit: time.Hour}.begin(w, withActors(w)[:1])
 	w.pass(time.Second)
 	w.cut(w.hosts[0])
 	h := w.hosts[1]
 	w.cut(h)
-	if w.pass(time.Hour); w.status(job1).Fence != 0 {
-		t.Error("the job may not run elsewhere, though nobody can look")
+	if w.pass(time.Hour); !w.isHeld() {
+		t.Errorf("nobody can look, and it is %v", w.status(job1))
 	}
 	w.failOver()
-	h.agent = agent.New(h.env, w.cluster, h.number, slowLooker{&stubborn{}})
-	w.connect(h)
-	if w.pass(mostLookPatience - time.Second); w.fleet.Free()[0] != 0 {
-		t.Error("the job may run again here, and the look has not been answered")
+	w.bootLooker(h, &looker{delay: time.Minute, finding: wire.Finding_FINDING_NONE})
+	if w.pass(time.Minute - time.Second); !w.isHeld() {
+		t.Error("the job may run again, and the look has not been answered")
 	}
-	if w.pass(2 * time.Second); w.fleet.Free()[0] != 1 {
+	if w.fleet.Free()[0] != 1 {
 		t.Error("a look that hangs keeps the machine from work")
+	}
+	if w.pass(5 * time.Second); !w.mayRunAgain() {
+		t.Errorf("there is no receipt, and it is %v", w.status(job1))
 	}
 }
 
@@ -55,11 +57,11 @@ type finder struct {
 	of *actor
 }
 
-func (f *finder) FindReceipt(_ *wire.Receipt, found func(*wire.ShareState)) {
+func (f *finder) FindReceipt(_ *wire.Receipt, done func(wire.Finding, *wire.ShareState)) {
 	if f.of.state.Outcome == completed {
-		found(f.of.state)
+		done(wire.Finding_FINDING_FOUND, f.of.state)
 	} else {
-		found(nil)
+		done(wire.Finding_FINDING_NONE, nil)
 	}
 }
 
@@ -80,7 +82,7 @@ func TestAPieceWithAChoiceThatCompletesWhileAllAreCutOffIsFoundByTheFirstToRetur
 	w.cut(w.hosts[0])
 	w.cut(w.hosts[1])
 	if w.pass(time.Hour); w.status(job1).Fence != 0 {
-		t.Fatal("it may not take its alternative, though nobody can look for its receipt")
+		t.Fatal("it is still fenced")
 	}
 	w.bootFinder(w.hosts[1], actors[0], 0)
 	w.pass(firstLook)

@@ -35,16 +35,13 @@ type share struct {
 	tries int
 	// knocked is when its endpoint was last tried.
 	knocked core.Time
-	// looks counts those for its receipt, and nextLook is the earliest time for another.
-	// Asks counts those of the latest for which there was an agent.
-	looks, asks int
-	nextLook    core.Time
-	// lackedAt is when an inventory first lacked it, if it was then looked for.
-	// Looked writes it off, once none of those looks is unanswered, and sets sought.
-	lackedAt         core.Time
-	unanswered       int
-	looked           func()
-	answered, sought bool
+	// looks counts those for its receipt, and nextLook is the earliest time for another that is no part of a search.
+	looks    int
+	nextLook core.Time
+	search   *search
+	// lackedAt is when the session began in which its agent could not tell of its end. Sought is set once the search is then over.
+	lackedAt core.Time
+	sought   bool
 	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
 	// port was found free as a recruit was armed.

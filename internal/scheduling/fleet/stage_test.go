@@ -93,7 +93,7 @@ func (a *actor) Renew(renewal *wire.Renewal) { a.fence = a.fence.With(agent.Gran
 func (a *actor) enforce() {
 	cutoff, outcome := agent.Cutoff(a.order, core.Time(a.state.Started), a.state, a.fence)
 	if a.now() < cutoff {
-		a.at(cutoff, a.enforce)
+		a.at(min(cutoff, a.now().Add(24*time.Hour)), a.enforce) // A frozen one has none.
 	} else if a.state.Stopped == 0 {
 		a.state.HadTasks = a.busy && outcome == wire.Outcome_OUTCOME_TIMEOUT
 		a.stop(outcome, "", false)

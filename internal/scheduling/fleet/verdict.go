@@ -71,7 +71,7 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	if row.KilledAt != 0 {
 		killed = &wire.End{Outcome: row.Stop.GetOutcome(), At: row.KilledAt, Ordered: true}
 	}
-	ends := slices.Concat(losses, []*wire.End{own, killed, r.expiry()})
+	ends := slices.Concat(losses, []*wire.End{r.byOneClock(own), killed, r.byOneClock(r.expiry())})
 	switch i := jobspec.Cause(ends...); {
 	case i < 0:
 		return row.Stop
@@ -115,12 +115,26 @@ func (r *Run) expiry() *wire.End {
 	return &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: at}
 }
 
+// byOneClock turns a timeout into a loss if the run has not had all of its time. A script and its tasks wait
+// for each other, so the time for which any of its nodes was frozen does not count. The end may be nil.
+func (r *Run) byOneClock(end *wire.End) *wire.End {
+	row := r.row
+	lost := min(row.Frozen, end.GetAt()-row.FrozenFrom)
+	if !row.Scripted || end.GetOutcome() != wire.Outcome_OUTCOME_TIMEOUT || lost <= 0 || end.At+int64(jobspec.Simultaneous) >= row.Start+row.Task.Limit+lost {
+		return end
+	}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: end.At, Detail: jobspec.CutShort, CostsTry: true}
+}
+
 // conclude writes the verdict into a copy of the run's status.
 func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	row, wasLost := r.row, jobspec.Lost(status.Outcome)
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
 	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
 	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && r.exitedWithZero()
+	if status.Untold = row.ReceiptUnknown && jobspec.Lost(cause.Outcome) && !status.ScriptUnstarted; status.Untold {
+		status.Detail += ", and no machine could read its folder to see whether it had completed"
+	}
 	status.OutOfMemory = row.OutOfMemory
 	status.Detail = cmp.Or(status.Detail, jobspec.OutOfMemory(row.Own.GetExitCode(), status))
 	if !row.Scripted {
@@ -154,7 +168,7 @@ func (r *Run) exitedWithZero() bool {
 	if row.ZeroInGrace {
 		return true
 	}
-	if !row.Scripted || row.ExitIgnored || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+	if !row.Scripted || row.ExitIgnored || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED || r.expiry() != nil {
 		return false
 	}
 	return row.TasksLostAt == 0 || row.TasksLostAt > row.Own.At-row.HeldUp+int64(jobspec.Simultaneous)

@@ -229,6 +229,7 @@ func Setback(detail string) *wire.ShareState {
 // Launched takes the launcher's word, which has an outcome if the script did not start.
 func (w *Watchdog) Launched(news *wire.ShareState) {
 	w.state.Output, w.state.Error, w.state.Files, w.state.Endpoint = news.Output, news.Error, news.Files, news.Endpoint
+	w.state.Folder = news.Folder
 	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode, w.state.CostsTry = news.ExitCode, news.CostsTry && !w.settled()
 		// No rehearsal goes as far as exec, which fails for the job's own arguments and limits.

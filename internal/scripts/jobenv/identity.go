@@ -17,9 +17,12 @@ func Identify(fd int) []*tuttiv1.FileIdentity {
 	return nil
 }
 
+// IdentifyPath returns the identity of the file at a path, or nil.
+func IdentifyPath(path string) *tuttiv1.FileIdentity { return identify(unix.AT_FDCWD, path, 0) }
+
 // IsAmong reports whether a path here leads to one of some files, and whether it leads to any that can be identified.
 func IsAmong(path string, files []*tuttiv1.FileIdentity) (is, found bool) {
-	own := identify(unix.AT_FDCWD, path, 0)
+	own := IdentifyPath(path)
 	return own != nil && slices.ContainsFunc(files, func(file *tuttiv1.FileIdentity) bool {
 		// A file server may know of a birth that its clients are not told.
 		return file.Inode == own.Inode && (file.Born == own.Born || file.Born == 0 || own.Born == 0)

@@ -85,7 +85,7 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
-	if err := openStreams(spec.Order, dir, redirect); err != nil {
+	if err := cmp.Or(tell(&wire.ShareState{Folder: jobenv.IdentifyPath(".")}), openStreams(spec.Order, dir, redirect)); err != nil {
 		return err
 	}
 	program, err := findInterpreter(spec.Order.Task.Script.Text)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,10 +15,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/watch"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -131,16 +134,19 @@ func (f folder) awaitClerk(until core.Time) {
 	}
 }
 
-// FindReceipt looks for one in the background, and calls found with its exit or nil.
-func (s *Scripts) FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState)) {
-	exit := &wire.ShareState{}
-	var err error
-	s.background(func() { err = askClerk(findWord, blank, exit) }, func() {
-		if err != nil {
-			exit = nil
-		}
-		found(exit)
-	})
+// FindReceipt implements agent.Scripts.
+func (s *Scripts) FindReceipt(blank *wire.Receipt, done func(wire.Finding, *wire.ShareState)) {
+	var answer *wire.Receipt
+	s.background(func() { answer = lookForReceipt(blank) }, func() { done(answer.Finding, answer.Exit) })
+}
+
+// lookForReceipt returns an answer with a finding, unless it could not tell.
+func lookForReceipt(blank *wire.Receipt) *wire.Receipt {
+	answer := &wire.Receipt{}
+	if askClerk(findWord, blank, answer) != nil {
+		return &wire.Receipt{}
+	}
+	return answer
 }
 
 // LeaveReceipt is for a pilot, which alone knows whether its script's end has been told. It returns what takes the receipt back.
@@ -204,7 +210,7 @@ func serveAsClerk(word string) error {
 	case leaveWord:
 		return writeReceipt(path, receipt.Exit)
 	case findWord:
-		return printReceipt(path)
+		return printFinding(path, receipt)
 	}
 	return os.Remove(path)
 }
@@ -231,25 +237,45 @@ func writeReceipt(path string, exit *wire.ShareState) error {
 	return nil
 }
 
-// printReceipt takes only a file of the owner's, since others may be able to write in the folder.
-func printReceipt(path string) error {
+// printFinding fails if it cannot tell whether there is a receipt.
+func printFinding(path string, blank *wire.Receipt) error {
+	answer := &wire.Receipt{Finding: wire.Finding_FINDING_NO_FOLDER}
 	// A network file system may remember that the name was missing, until its folder is opened again.
 	dir, err := os.OpenRoot(filepath.Dir(path))
-	if err != nil {
+	if err == nil {
+		answer.Exit, err = readReceipt(dir, filepath.Base(path))
+		same, _ := jobenv.IsAmong(dir.Name(), []*tuttiv1.FileIdentity{cmp.Or(blank.Folder, &tuttiv1.FileIdentity{})})
+		switch {
+		case answer.Exit.GetShare() == blank.Share:
+			answer.Finding = wire.Finding_FINDING_FOUND
+		case same || blank.Folder == nil:
+			answer.Finding, answer.Exit = wire.Finding_FINDING_NONE, nil
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return err
 	}
-	file, err := dir.OpenFile(filepath.Base(path), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return err
+	data, err := proto.Marshal(answer)
+	if err == nil {
+		_, err = os.Stdout.Write(data)
 	}
-	named, namedErr := dir.Lstat(filepath.Base(path))
-	opened, err := file.Stat()
-	if err = cmp.Or(namedErr, err); err != nil {
-		return err
-	}
-	if !os.SameFile(named, opened) || int(opened.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return errors.New("the receipt is not its owner's")
-	}
-	_, err = io.Copy(os.Stdout, io.LimitReader(file, longestReceipt))
 	return err
+}
+
+// readReceipt returns nil for a file that is no receipt. Others may be able to write in the folder, so it must be the owner's.
+func readReceipt(dir *os.Root, name string) (*wire.ShareState, error) {
+	named, err := dir.Lstat(name)
+	if err != nil || !named.Mode().IsRegular() || int(named.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return nil, err
+	}
+	file, err := dir.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	if opened, err := file.Stat(); err != nil || !os.SameFile(named, opened) {
+		return nil, cmp.Or(err, errors.New("the receipt was replaced"))
+	}
+	data, err := io.ReadAll(io.LimitReader(file, longestReceipt))
+	exit := &wire.ShareState{}
+	return exit, cmp.Or(err, proto.Unmarshal(data, exit))
 }

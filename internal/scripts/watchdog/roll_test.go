@@ -204,8 +204,8 @@ func TestASlowRollCallPutsOffNoReceipt(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.write("end", "")
-	blank, exit := agent.BlankReceipt(r.order.Share, r.order.Job, r.order.Task, r.order.Task.Script), &wire.ShareState{}
-	r.eventually("a receipt", func() bool { return askClerk(findWord, blank, exit) == nil })
+	blank := agent.BlankReceipt(r.order.Share, r.order.Job, r.order.Task, r.order.Task.Script)
+	r.eventually("a receipt", func() bool { return lookForReceipt(blank).Exit != nil })
 	if err := os.WriteFile(f.path(rosterFile), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -45,11 +45,7 @@ func (*Host) Lacks(visit *wire.Visit) bool {
 
 // FindReceipt implements bridge.Machine.
 func (*Host) FindReceipt(blank *wire.Receipt) *wire.ShareState {
-	end := &wire.ShareState{}
-	if askClerk(findWord, blank, end) != nil {
-		return nil
-	}
-	return end
+	return lookForReceipt(blank).Exit
 }
 
 // StandIn implements bridge.Machine.
