@@ -21,6 +21,10 @@ func findInterpreter(text string) ([]string, error) {
 	if err := unix.Access(program[0], unix.X_OK); err != nil {
 		return nil, cannotRun(program, err)
 	}
+	// A mount may hang only at an open, and a rehearsal must find that too. Exec needs no right to read it.
+	if fd, err := syscall.Open(program[0], syscall.O_RDONLY|syscall.O_NONBLOCK|syscall.O_NOCTTY|syscall.O_CLOEXEC, 0); err == nil {
+		_ = syscall.Close(fd) // Nothing was written.
+	}
 	return program, nil
 }
 
@@ -32,7 +36,12 @@ func cannotRun(program []string, err error) error {
 
 // execScript turns this process into the script's program, with what its submitter passed on.
 func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string, file string) error {
-	script := spec.Order.Task.Script
+	script, told := spec.Order.Task.Script, !startsAtExec(spec.Order)
+	if script.Login && !told {
+		launcher.enter("running its owner's login profile")
+		script.Env = overLogin(spec, owner, dir)
+	}
+	launcher.enter("setting up its environment")
 	env, err := prepareScript(spec, owner, dir, file)
 	if err != nil {
 		return err
@@ -40,14 +49,12 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 	if err := begin(spec.Order); err != nil {
 		return err
 	}
-	// The profile is the owner's, and may be slow, as other pieces may. So the news of the start goes first.
-	told := script.Login || spec.Order.Task.Waits
 	if told {
 		if err := syscall.Close(inherited); err != nil {
 			return err
 		}
 	}
-	if script.Login {
+	if script.Login && told {
 		script.Env = overLogin(spec, owner, dir)
 		if env, err = prepareScript(spec, owner, dir, file); err != nil {
 			return startedError{err}

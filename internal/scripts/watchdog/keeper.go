@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/step"
 	"tutti/internal/text/units"
 )
 
@@ -27,6 +29,8 @@ type keeper struct {
 const (
 	// keepWord makes the watchdog verb the keeper of the program in a folder.
 	keepWord = "keep"
+	// programWord makes it that program.
+	programWord = "program"
 	// keeperNap is how often a keeper looks whether its program is to stop.
 	keeperNap = 100 * time.Millisecond
 	// daemonPatience is how long a program's process group may outlive it.
@@ -54,29 +58,61 @@ func keep(f folder) error {
 	return f.write(reportFile, report, false)
 }
 
+// run leaves all that may hang to another process, so that the limit counts from before the start.
 func (k *keeper) run(told <-chan os.Signal) (output []byte, _ error) {
-	if err := checkProgram(k.spec.Path); err != nil {
+	said, say, sayErr := os.Pipe()
+	refused, refuse, err := os.Pipe()
+	if err = cmp.Or(sayErr, err); err != nil {
 		return nil, err
 	}
-	if by := core.Time(k.spec.StartBy); by != 0 && Now() > by {
-		return nil, errors.New(agent.NotBegun)
-	}
-	said, say, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	cmd := exec.Command(k.spec.Path, k.spec.Args...)
-	cmd.Env, cmd.Dir, cmd.Stdout, cmd.Stderr = k.spec.Env, "/", say, say
+	cmd := step.Self("watchdog", programWord, string(k.folder))
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = []string{oneThread}, say, say, []*os.File{refuse}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	syscall.Umask(0o022)
-	if err := errors.Join(cmd.Start(), say.Close()); err != nil {
-		return nil, cannotStart(k.spec.Path, err)
+	if err := errors.Join(cmd.Start(), say.Close(), refuse.Close()); err != nil {
+		return nil, fmt.Errorf("cannot start a process: %w", rootCause(err))
 	}
-	tail := make(chan []byte)
+	tail, refusal := make(chan []byte), make(chan string, 1)
 	go func() { tail <- readTail(said) }()
+	go func() {
+		why := string(readTail(refused))
+		if by := core.Time(k.spec.StartBy); why == "" && by != 0 && Now() >= by {
+			why = "starting it took too long"
+		}
+		refusal <- why
+	}()
 	err = k.await(cmd.Process.Pid, told)
-	_ = said.SetReadDeadline(time.Now().Add(keeperNap)) // A daemon that it has started may keep the pipe open.
+	// A daemon that it has started may keep a pipe open, and so may a process that sleeps in the kernel.
+	_ = cmp.Or(said.SetReadDeadline(time.Now().Add(keeperNap)), refused.SetReadDeadline(time.Now().Add(keeperNap)))
+	if why := <-refusal; err != nil && !errors.Is(err, errStopped) && why != "" {
+		err = errors.New(why)
+	}
 	return <-tail, err
+}
+
+// becomeProgram turns this process into the program in a folder, or tells its keeper why not on a pipe that exec closes.
+func becomeProgram(f folder) {
+	_, _ = syscall.Write(inherited, []byte(execProgram(f).Error())) // Its keeper may have gone.
+	os.Exit(1)
+}
+
+func execProgram(f folder) error {
+	spec := &rows.ProgramSpec{}
+	if f.read(specFile, spec) != nil {
+		return errStopped
+	}
+	if err := cmp.Or(dieWithWatchdog(), checkProgram(spec.Path)); err != nil {
+		return err
+	}
+	if by := core.Time(spec.StartBy); by != 0 {
+		if Now() > by {
+			return errors.New(agent.NotBegun)
+		}
+		if err := dieUnlessExecBy(by); err != nil {
+			return err
+		}
+	}
+	syscall.Umask(0o022)
+	return cannotStart(spec.Path, syscall.Exec(spec.Path, append([]string{spec.Path}, spec.Args...), (&exec.Cmd{Env: append([]string{}, spec.Env...)}).Environ()))
 }
 
 // await returns once the program has ended. As in Slurm, its process group ends with it,

@@ -25,6 +25,7 @@ var (
 	errTooLate  = errors.New(agent.TooLate)
 	errUnsaved  = errors.New("cannot save the script")
 	errNoFolder = errors.New("cannot enter the working folder")
+	errUntimed  = errors.New("cannot keep the script to its window")
 	errNoGroup  = errors.New("cannot make a control group")
 )
 
@@ -52,7 +53,7 @@ func launch(spec *rows.WatchdogSpec) error {
 	}
 	word := failure(err.Error())
 	switch {
-	case errors.Is(err, errUnsaved), errors.Is(err, errNoGroup):
+	case errors.Is(err, errUnsaved), errors.Is(err, errNoGroup), errors.Is(err, errUntimed):
 		word = watch.Setback(err.Error())
 	case errors.Is(err, errTooLate):
 		// An error would be printed in the job's output, which may by now be a later attempt's.
@@ -93,7 +94,6 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 		return err
 	}
 	dieFirst()
-	launcher.enter("setting up its environment")
 	return execScript(spec, owner, dir, program, file)
 }
 
@@ -116,7 +116,7 @@ func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err er
 	return file, dir, nil
 }
 
-// begin is the last step before anything of the owner's can run.
+// begin is the last step before the share counts as started.
 func begin(order *wire.StartShare) error {
 	launcher.finish()
 	if err := dieWithWatchdog(); err != nil {
@@ -125,6 +125,11 @@ func begin(order *wire.StartShare) error {
 	now := Now()
 	if now > core.Time(order.Window.Closes) {
 		return errTooLate
+	}
+	if startsAtExec(order) {
+		if err := dieUnlessExecBy(core.Time(order.Window.Closes)); err != nil {
+			return fmt.Errorf("%w: %w", errUntimed, err)
+		}
 	}
 	return tell(&wire.ShareState{Started: int64(now), Told: jobspec.Told(order)})
 }

@@ -50,6 +50,8 @@ func Main(args []string) error {
 		return serveAsClerk(args[len(args)-1])
 	case keepWord:
 		return keep(folder(args[len(args)-1]))
+	case programWord:
+		becomeProgram(folder(args[len(args)-1]))
 	case pmix.ServerWord:
 		return pmix.Main()
 	}

@@ -3,7 +3,6 @@ package watchdog
 import (
 	"cmp"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -210,12 +208,8 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 }
 
 // reap turns the life of the script's processes into events, in order.
-func (w *watchdog) reap(script, prober int, said io.Reader) {
-	news := &wire.ShareState{}
-	data, err := io.ReadAll(said)
-	if err != nil || proto.Unmarshal(data, news) != nil || news.Started == 0 && news.Detail == "" {
-		news = watch.Setback("the script's launcher died")
-	}
+func (w *watchdog) reap(script, prober int, said *os.File) {
+	news := w.hearLauncher(said)
 	w.events <- func() { w.launched(news) }
 	for {
 		var status syscall.WaitStatus
