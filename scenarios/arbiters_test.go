@@ -118,15 +118,19 @@ func TestMachinesThatCannotReachTheirArbitersKeepToTheLongFence(t *testing.T) {
 	})
 }
 
-func TestAJobTakesItsAlternativeWhileItsWholeClusterIsSilent(t *testing.T) {
+// Nobody can look for its receipt, so it may have completed.
+func TestAJobOfAWhollySilentClusterTakesItsAlternativeOnceItIsReleased(t *testing.T) {
 	withArbiters(t, 4, func(s *stage) {
 		either := on("a", 1)
 		either.Or = []trace.Piece{on("b", 1)}
 		s.send(0, limited(hour, job("j", "ann", minute, either)))
 		s.RunUntil(30)
 		s.silence(trace.Die, "a[1-4]", 0)
+		s.RunUntil(15 * minute)
+		s.wantHeld("j", tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+		s.send(15*minute+1, holding("j", false))
 		s.RunUntil(17 * minute)
-		s.finish(17*minute).wantRerun("j", 30+nodeTimeout, 30+15*minute)
+		s.finish(17*minute).wantRerun("j", 15*minute, 30+15*minute)
 	})
 }
 
