@@ -80,10 +80,11 @@ func warningOf(task *wire.Task) *tuttiv1.Warning {
 
 // warn sends the warning of the limit if that is due, and returns when it next is.
 func (w *Watchdog) warn() core.Time {
-	if !w.state.Ran || w.state.FrozenAt != 0 || w.warning == nil {
+	waits := w.order.Task.Waits && !w.state.Begun && !w.standsBy()
+	if !w.state.Ran || w.state.FrozenAt != 0 || w.warning == nil || waits {
 		return core.Never
 	}
-	if due := WarningDue(w.warning, core.Time(w.state.Started), w.limit()); w.now() < due {
+	if due := WarningDue(w.warning, core.Time(max(w.state.Started, w.state.BegunAt)), w.limit()); w.now() < due {
 		return due
 	}
 	w.kernel.Warn(w.warning.Signal)
