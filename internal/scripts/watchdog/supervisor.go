@@ -12,7 +12,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -36,8 +35,9 @@ type supervisor struct {
 	terminal *os.File
 	// grace is the job's, within which a terminal must be hung up.
 	grace time.Duration
-	// mostGrace is all that a task has from its SIGTERM. If the caller does not say, that is left to the watchdog.
-	mostGrace time.Duration
+	// leastGrace is what a task has from its SIGTERM, however the stop has come. It has mostGrace if the job is being
+	// stopped here. If the caller does not say, that is left to the watchdog.
+	leastGrace, mostGrace time.Duration
 }
 
 type exit struct {
@@ -58,7 +58,7 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 	complete(first.GetLaunch())
 	told := time.Duration(first.GetLaunch().Grace)
 	s.grace = max(s.grace, told)
-	s.mostGrace = max(s.grace, cmp.Or(told, core.LongestGrace))
+	s.leastGrace, s.mostGrace = max(told, core.KillGrace), max(s.grace, cmp.Or(told, core.LongestGrace))
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
 	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
@@ -108,10 +108,10 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
 	stop := func(signalled bool) {
 		if kill == nil {
-			kill = time.After(core.KillGrace)
+			kill, stopped = time.After(s.leastGrace), time.Now()
 			if s.terminal != nil {
 				haltShells()
-				idle, stopped = time.Tick(idlePoll), time.Now()
+				idle = time.Tick(idlePoll)
 			}
 			if !signalled {
 				s.tree.signal(syscall.SIGTERM)
@@ -147,10 +147,11 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 				idle = nil
 			}
 		case <-tidy:
+			s.leastGrace = core.KillGrace // Nothing has stopped the step, and these are only what its tasks have left.
 			stop(false)
 		case <-kill:
 			if !spared && step.InGrace() {
-				spared, kill = true, time.After(jobspec.ExtraGrace(s.mostGrace))
+				spared, kill = true, time.After(time.Until(stopped.Add(s.mostGrace)))
 				continue
 			}
 			s.tree.kill()
