@@ -82,7 +82,11 @@ type Errand struct {
 	//	*Errand_Onward
 	//	*Errand_Probe
 	//	*Errand_Forward
-	Body          isErrand_Body `protobuf_oneof:"body"`
+	//	*Errand_Move
+	//	*Errand_Sound
+	Body isErrand_Body `protobuf_oneof:"body"`
+	// Call names a call for tasks that will move. Such a call is answered, as a move is.
+	Call          string `protobuf:"bytes,8,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +173,31 @@ func (x *Errand) GetForward() bool {
 	return false
 }
 
+func (x *Errand) GetMove() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Move); ok {
+			return x.Move
+		}
+	}
+	return false
+}
+
+func (x *Errand) GetSound() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Sound); ok {
+			return x.Sound
+		}
+	}
+	return false
+}
+
+func (x *Errand) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
 type isErrand_Body interface {
 	isErrand_Body()
 }
@@ -197,6 +226,16 @@ type Errand_Forward struct {
 	Forward bool `protobuf:"varint,5,opt,name=forward,proto3,oneof"`
 }
 
+type Errand_Move struct {
+	// Move makes this the connection of a call for tasks that came through a forwarder.
+	Move bool `protobuf:"varint,6,opt,name=move,proto3,oneof"`
+}
+
+type Errand_Sound struct {
+	// Sound asks whether the node would run a step. One whose share is being stopped answers with a trouble.
+	Sound bool `protobuf:"varint,7,opt,name=sound,proto3,oneof"`
+}
+
 func (*Errand_Tasks) isErrand_Body() {}
 
 func (*Errand_Allocator) isErrand_Body() {}
@@ -206,6 +245,10 @@ func (*Errand_Onward) isErrand_Body() {}
 func (*Errand_Probe) isErrand_Body() {}
 
 func (*Errand_Forward) isErrand_Body() {}
+
+func (*Errand_Move) isErrand_Body() {}
+
+func (*Errand_Sound) isErrand_Body() {}
 
 // A Probe asks a node whether it is cut off from any of some others.
 type Probe struct {
@@ -2138,13 +2181,16 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xbf\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x81\x02\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
 	"\x06onward\x18\x03 \x01(\v2\x14.tutti.wire.EndpointH\x00R\x06onward\x12)\n" +
 	"\x05probe\x18\x04 \x01(\v2\x11.tutti.wire.ProbeH\x00R\x05probe\x12\x1a\n" +
-	"\aforward\x18\x05 \x01(\bH\x00R\aforwardB\x06\n" +
+	"\aforward\x18\x05 \x01(\bH\x00R\aforward\x12\x14\n" +
+	"\x04move\x18\x06 \x01(\bH\x00R\x04move\x12\x16\n" +
+	"\x05sound\x18\a \x01(\bH\x00R\x05sound\x12\x12\n" +
+	"\x04call\x18\b \x01(\tR\x04callB\x06\n" +
 	"\x04body\"%\n" +
 	"\x05Probe\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"P\n" +
@@ -2385,6 +2431,8 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Onward)(nil),
 		(*Errand_Probe)(nil),
 		(*Errand_Forward)(nil),
+		(*Errand_Move)(nil),
+		(*Errand_Sound)(nil),
 	}
 	file_tutti_wire_step_proto_msgTypes[9].OneofWrappers = []any{
 		(*ToTasks_Carried)(nil),

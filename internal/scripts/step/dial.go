@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -78,12 +79,16 @@ func leadOn(ctx context.Context, conn net.Conn, way []*wire.Endpoint) (*Link, er
 	return link, nil
 }
 
-// ask has an endpoint lead a connection on.
+// ask has an endpoint do an errand. If ctx ends, the connection is closed and the errand has failed, whatever the answer was.
 func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*wire.Reception, error) {
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	spare := context.AfterFunc(ctx, func() { conn.Close() })
 	reception := &wire.Reception{}
 	link.Send(errand)
-	if err := link.Receive(reception); err != nil {
+	err := link.Receive(reception)
+	if !spare() {
+		err = cmp.Or(err, ctx.Err())
+	}
+	if err != nil {
 		return nil, lostError{error: err}
 	}
 	if reception.Trouble != "" {

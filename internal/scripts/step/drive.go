@@ -125,8 +125,11 @@ func (d *driver) connect() bool {
 func (d *driver) run(signals <-chan os.Signal) {
 	d.launched, d.memory = true, WatchOOM(OOMCounter())
 	var launching, following sync.WaitGroup
-	for _, f := range d.taskSets {
+	for i, f := range d.taskSets {
 		go f.hangUpIfDropped()
+		if f.call != nil {
+			go f.moveAfter(forwardPatience + time.Duration(i)*moveGap)
+		}
 		launching.Go(func() { f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}}) })
 	}
 	launching.Wait()
@@ -160,11 +163,18 @@ func (d *driver) run(signals <-chan os.Signal) {
 			d.stop()
 		case caught := <-signals:
 			if d.heed(caught.(syscall.Signal)) {
-				giveUp = time.After(2 * core.KillGrace)
+				giveUp = time.After(d.longestGrace() + core.KillGrace)
 				time.AfterFunc(notice, d.stop)
 			}
 		}
 	}
+}
+
+func (d *driver) longestGrace() (grace time.Duration) {
+	for _, f := range d.taskSets {
+		grace = max(grace, time.Duration(f.launch.Grace))
+	}
+	return grace
 }
 
 // heed passes a signal on if it is for the tasks, and returns as catch does.

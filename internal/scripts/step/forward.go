@@ -18,7 +18,8 @@ import (
 )
 
 // A handshake with each of many nodes would keep the caller's machine busy while they all wait. So it calls only
-// some, which forward its calls to their neighbours. That is only a shortcut: whatever fails is tried again directly.
+// some, which forward its calls to their neighbours. That is only a shortcut: whatever fails is tried again directly,
+// and a call that lasts moves to a direct connection.
 
 const (
 	// fewestForwarded is the number of endpoints from which the second hop pays.

@@ -19,6 +19,7 @@ import (
 type fakeNode struct {
 	*wire.Endpoint
 	supervisors atomic.Int32
+	calls       Calls
 }
 
 const repeats = 20_000
@@ -60,8 +61,14 @@ func (n *fakeNode) serve(ctx context.Context, conn net.Conn, forward bool) {
 		link.Send(&wire.Layout{Wish: wire.Wish_WISH_REQUEUE})
 	case errand.GetTasks() > 0:
 		n.supervisors.Add(1)
+		var caller io.Writer = conn
+		if errand.Call != "" {
+			call, done := n.calls.Take(ctx, errand.Call, conn, link)
+			defer done()
+			caller = call
+		}
 		<-ctx.Done()
-		_, _ = io.WriteString(conn, strings.Repeat(n.Key, repeats)) // The caller checks it.
+		_, _ = io.WriteString(caller, strings.Repeat(n.Key, repeats)) // The caller checks it.
 	}
 }
 

@@ -102,17 +102,12 @@ func (d *driver) linger(signals <-chan os.Signal) {
 	}
 }
 
-// awaitSound returns once a node would run a step again, or ctx ends. A supervisor refuses a launch
-// of nothing only if its job is not being stopped.
+// awaitSound returns once a node would run a step again, or ctx ends.
 func awaitSound(ctx context.Context, way []*wire.Endpoint) {
+	sound := &wire.Errand{Body: &wire.Errand_Sound{Sound: true}}
 	for ctx.Err() == nil {
 		time.Sleep(2 * notice)
-		probe := &taskSet{way: way, launch: &wire.Launch{}, ended: make(chan struct{})}
-		if len(way) == 0 || probe.connect(ctx, 0) != nil {
-			continue
-		}
-		probe.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: probe.launch}})
-		if _, lost := errors.AsType[lostError](probe.follow(func(*taskSet, *wire.FromTasks) {})); !lost {
+		if len(way) > 0 && callFor(ctx, nil, way, sound, func(*Link, *wire.Reception) error { return nil }) == nil {
 			return
 		}
 	}

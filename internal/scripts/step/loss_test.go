@@ -24,8 +24,8 @@ func TestAStepWaitsOutEveryKindOfCut(t *testing.T) {
 	}
 }
 
-// playNode answers each launch with a message, or hangs up on it for nil.
-func playNode(t *testing.T, answers ...*wire.FromTasks) []*wire.Endpoint {
+// playNode hangs up on a launch, and then gives each question whether it is sound an answer.
+func playNode(t *testing.T, answers ...*wire.Reception) []*wire.Endpoint {
 	lock, err := Lock("key")
 	if err != nil {
 		t.Fatal(err)
@@ -36,13 +36,16 @@ func playNode(t *testing.T, answers ...*wire.FromTasks) []*wire.Endpoint {
 	}
 	t.Cleanup(func() { listener.Close() })
 	go func() {
-		for _, answer := range answers {
+		for _, answer := range append([]*wire.Reception{nil}, answers...) {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			if link := NewLink(conn, conn); link.Receive(&wire.Errand{}) == nil && link.Receive(&wire.ToTasks{}) == nil && answer != nil {
+			link, errand := NewLink(conn, conn), &wire.Errand{}
+			if link.Receive(errand) == nil && errand.GetSound() {
 				link.Send(answer)
+			} else {
+				_ = link.Receive(&wire.ToTasks{})
 			}
 			conn.Close()
 		}
@@ -52,7 +55,7 @@ func playNode(t *testing.T, answers ...*wire.FromTasks) []*wire.Endpoint {
 
 func TestAStepThatLostOnlyItsConnectionAwaitsNoStop(t *testing.T) {
 	t.Parallel()
-	way := playNode(t, nil, nil, &wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: "there is no command"}})
+	way := playNode(t, &wire.Reception{Trouble: "its job is being stopped"}, &wire.Reception{})
 	part := &Part{Group: &Group{}, Request: &Request{Input: "none"}}
 	part.taskSets = []*taskSet{newTaskSet(way, "n1", part, nil)}
 	ended := make(chan int)

@@ -21,8 +21,10 @@ import (
 type taskSet struct {
 	// way has the endpoints that lead to its supervisor: none on the caller's own agent, and
 	// two beyond the first agent of another het group.
-	way    []*wire.Endpoint
-	via    forwarders
+	way []*wire.Endpoint
+	via forwarders
+	// call is nil unless it was reached through one.
+	call   *Call
 	name   string // that of its first node
 	group  *Group
 	launch *wire.Launch
@@ -62,21 +64,23 @@ func (s *taskSet) connect(ctx context.Context, late time.Duration) error {
 	if trouble := s.way[len(s.way)-1].Trouble; trouble != "" {
 		return errors.New(trouble)
 	}
+	if s.via[s.way[len(s.way)-1]] != nil && s.connectForwarded(ctx) == nil {
+		return nil
+	}
 	conn, link, err := s.dial(ctx, late)
 	if err != nil {
 		return err
 	}
 	s.link, s.close = link, conn.Close
-	s.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}})
+	s.link.Send(s.errand())
 	return nil
 }
 
+func (s *taskSet) errand() *wire.Errand {
+	return &wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}}
+}
+
 func (s *taskSet) dial(ctx context.Context, late time.Duration) (net.Conn, *Link, error) {
-	if s.via[s.way[len(s.way)-1]] != nil {
-		if conn, link, err := s.via.open(ctx, s.way); err == nil {
-			return conn, link, nil
-		}
-	}
 	conn, err := Dial(ctx, s.way[0], late)
 	if err != nil {
 		return nil, nil, err

@@ -14,7 +14,7 @@ import (
 )
 
 // receive does the errand of a caller that has shown the endpoint's key. Ctx ends when the share is stopped.
-func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Routes) {
+func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Routes, calls *step.Calls) {
 	link, errand := step.NewLink(conn, conn), &wire.Errand{}
 	if link.Receive(errand) != nil {
 		return
@@ -38,9 +38,25 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 	case *wire.Errand_Probe:
 		link.Send(&wire.Reception{CutOff: routes.Check(body.Probe.Addresses)})
 		return
+	case *wire.Errand_Sound:
+		if step.Stopping(jobenv.Value(env, step.MarkName)) {
+			reception.Trouble = "its job is being stopped"
+		}
+		link.Send(reception)
+		return
+	case *wire.Errand_Move:
+		if err = calls.Move(errand.Call, conn, link); err == nil {
+			return
+		}
 	default:
+		var caller io.ReadWriter = conn
+		if errand.Call != "" {
+			call, done := calls.Take(ctx, errand.Call, conn, link)
+			defer done()
+			caller, link = call, step.NewLink(call, call)
+		}
 		supervisor := step.Supervisor(env, int(errand.GetTasks()))
-		if died := attend(conn, link, supervisor, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
+		if died := attend(caller, link, supervisor, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
 			os.Exit(1) //nolint:gocritic // The watchdog takes that for a failure of its node.
 		}
 		return
@@ -54,7 +70,7 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 }
 
 // attend joins a caller to a new supervisor, until that exits. It reports whether that crashed, or was killed but not for memory.
-func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd, memory step.OOMWatch) (died bool) {
+func attend(conn io.ReadWriter, link *step.Link, supervisor *exec.Cmd, memory step.OOMWatch) (died bool) {
 	supervisor.Stdout = conn
 	orders, err := supervisor.StdinPipe()
 	if err == nil {

@@ -54,7 +54,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 		return nil
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	routes := &step.Routes{}
+	routes, calls := &step.Routes{}, &step.Calls{}
 	go routes.Watch(ctx)
 	var callers sync.WaitGroup
 	for unknown := make(chan struct{}, strangers); ; {
@@ -73,7 +73,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 			cancel()
 			<-unknown
 			if err == nil {
-				receive(ctx, conn, env, routes)
+				receive(ctx, conn, env, routes, calls)
 			}
 		})
 	}
