@@ -52,8 +52,8 @@ func launch(spec *rows.WatchdogSpec) error {
 		return err
 	}
 	word := failure(err.Error())
-	switch {
-	case errors.Is(err, errUnsaved), errors.Is(err, errNoGroup), errors.Is(err, errUntimed):
+	switch _, mayPass := errors.AsType[lookupError](err); {
+	case mayPass, errors.Is(err, errUnsaved), errors.Is(err, errNoGroup), errors.Is(err, errUntimed):
 		word = watch.Setback(err.Error())
 	case errors.Is(err, errTooLate):
 		// An error would be printed in the job's output, which may by now be a later attempt's.
@@ -74,7 +74,7 @@ func tell(word *wire.ShareState) error {
 }
 
 func becomeScript(spec *rows.WatchdogSpec) error {
-	owner, err := becomeOwner(spec.Order.Task)
+	owner, err := awaitOwner(spec.Order)
 	if err != nil {
 		return err
 	}

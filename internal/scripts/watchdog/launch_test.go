@@ -94,8 +94,6 @@ func TestFilesAndArguments(t *testing.T) {
 
 func TestLaunchFailuresNameTheirCause(t *testing.T) {
 	for want, spoil := range map[string]func(*wire.Task){
-		`no account named "no-such-user"`: func(task *wire.Task) { task.User = "no-such-user" },
-		`no account named "0"`:            func(task *wire.Task) { task.User = "0" },
 		"cannot enter the working folder": func(task *wire.Task) { task.Script.Dir += "/missing" },
 		"cannot open the output file":     func(task *wire.Task) { task.Script.Output = "missing/out" },
 		"cannot open the error file":      func(task *wire.Task) { task.Script.Error = "missing/err" },

@@ -11,7 +11,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -24,7 +26,23 @@ func findOwner(name string) (*user.User, error) {
 	if fields := passwdEntry(name); fields != nil {
 		return &user.User{Username: name, Uid: fields[2], Gid: fields[3], HomeDir: fields[5]}, nil
 	}
-	return nil, fmt.Errorf("the node has no account named %q to run the script", name)
+	return nil, lookupError{fmt.Errorf("the node has no account named %q to run the script", name)}
+}
+
+// A lookupError may pass. A directory service that is away gives the same answer as for an account that does not exist.
+type lookupError struct{ error }
+
+// lookupPatience is for how long a launch repeats a look-up, if its window allows. That is also the pause between a job's tries.
+const lookupPatience = 3 * time.Second
+
+// awaitOwner is becomeOwner for a launch.
+func awaitOwner(order *wire.StartShare) (*user.User, error) {
+	for until := min(Now().Add(lookupPatience), core.Time(order.Window.Closes).Add(-stalledAfter)); ; time.Sleep(longestNap) {
+		owner, err := becomeOwner(order.Task)
+		if _, mayPass := errors.AsType[lookupError](err); !mayPass || Now() >= until {
+			return owner, err
+		}
+	}
 }
 
 // passwdEntry returns the seven fields of an account, or nil.
@@ -77,7 +95,7 @@ func idsOf(owner *user.User, gid *uint32) ([]int, error) {
 	name := owner.Username
 	groups, err := exec.Command("/usr/bin/id", "-G", "--", name).Output()
 	if err != nil {
-		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
+		return nil, lookupError{fmt.Errorf("cannot list the groups of %q: %w", name, err)}
 	}
 	owner.Gid = groupFor(gid, owner.Gid, strings.Fields(string(groups)))
 	var ids []int

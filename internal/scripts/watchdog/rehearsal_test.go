@@ -27,7 +27,11 @@ func TestARehearsalFailsInTheLaunchersWords(t *testing.T) {
 				t.Fatal(err)
 			}
 			spoil(r.order.Task)
-			end := r.run(wire.Outcome_OUTCOME_FAILED)
+			outcome := wire.Outcome_OUTCOME_FAILED
+			if name == "owner" {
+				outcome = wire.Outcome_OUTCOME_NOT_STARTED
+			}
+			end := r.run(outcome)
 			if found := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order)); !end.Misfired || found.Trouble != end.Detail {
 				t.Errorf("the launch gave %v, and the rehearsal %v", end, found)
 			}

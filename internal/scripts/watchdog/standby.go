@@ -98,7 +98,7 @@ func findFolder(order *wire.StartShare) error {
 // openEndpoint becomes the owner and listens. It also returns the supervisors' environment.
 func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []string, error) {
 	order := spec.Order
-	owner, err := becomeOwner(order.Task)
+	owner, err := awaitOwner(order)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -1,0 +1,26 @@
+package watchdog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+func TestAnAccountThatIsNotFoundCostsATryAndAPauseButNotTheJob(t *testing.T) {
+	for _, name := range []string{"no-such-user", "0"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "true")
+			r.order.Task.User = name
+			end := r.run(wire.Outcome_OUTCOME_NOT_STARTED)
+			if end.Ran || !end.CostsTry || !strings.Contains(end.Detail, fmt.Sprintf("no account named %q", name)) || strings.Contains(end.Detail, "/") {
+				t.Errorf("got %v", end)
+			}
+			if took := core.Time(end.Ended).Sub(core.Time(r.order.Window.Opens)); took < lookupPatience {
+				t.Errorf("it gave up after %v", took)
+			}
+		})
+	}
+}
