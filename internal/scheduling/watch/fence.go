@@ -11,7 +11,7 @@ import (
 // refreeze is how often frozen processes are stopped again, in case any has been sent SIGCONT.
 const refreeze = 500 * time.Millisecond
 
-const freezeNoticed = "a shell of it got no CPU in time to be frozen unawares"
+const freezeSpoiled = "it could not be kept frozen: a shell of it saw its command stop, or something kept sending it SIGCONT"
 
 // A fence is the deadline at which a script is frozen, unless its scheduler has put it off.
 type fence struct {
@@ -72,12 +72,12 @@ func (w *Watchdog) keepFrozen() core.Time {
 		return w.fence.due()
 	}
 	if now := w.now(); now >= w.fence.checkAt {
-		all, noticed := w.kernel.Freeze()
+		all, spoiled := w.kernel.Freeze()
 		if w.fence.checkAt = now.Add(KillRetry); all {
 			w.fence.checkAt = now.Add(refreeze)
 		}
-		if noticed {
-			w.hurry(freezeNoticed)
+		if spoiled {
+			w.hurry(freezeSpoiled)
 		}
 	}
 	return w.fence.checkAt

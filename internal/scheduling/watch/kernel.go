@@ -43,8 +43,9 @@ type Processes interface {
 	HasExited() bool
 	// Count returns how many are left.
 	Count() int
-	// Freeze stops them. It reports whether all have stopped, and whether a shell may have taken that for its command's end.
-	Freeze() (all, noticed bool)
+	// Freeze stops them. It reports whether all have settled, and whether the freeze is spoiled: a shell
+	// may have taken it for its command's end, or something keeps undoing it.
+	Freeze() (all, spoiled bool)
 	Thaw()
 	// Close refuses new commands, and calls from the job's other nodes. It reports whether a process has been
 	// killed for want of memory, and the ready command's last line.

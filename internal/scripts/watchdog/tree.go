@@ -37,6 +37,9 @@ type tree struct {
 	frozen []identity
 	// noticed is set once a shell may have seen its command frozen, and taken that for the command's end.
 	noticed bool
+	// stopped has all that this freeze has seen stopped, and wentOn is set when one of those is seen to run.
+	stopped map[identity]bool
+	wentOn  bool
 	// freezing is set from a freeze to its thaw, and suspended has the identities of the processes that
 	// their owner has had stopped. The goroutine that delivers the owner's signals shares them.
 	freezing  atomic.Bool
@@ -153,6 +156,7 @@ func (t *tree) stopInOrder(patience time.Duration) {
 		settled, watched, waited := true, false, Now().Sub(began)
 		still := map[int]bool{os.Getpid(): true}
 		for _, p := range glimpse() {
+			t.noteState(p)
 			if p.dead() || strings.ContainsAny(p.state, "Tt") || told[p.identity()] && hasHad(p, syscall.SIGSTOP) || t.cgroup.has(p.pid) {
 				still[p.pid] = true
 				continue
@@ -171,6 +175,17 @@ func (t *tree) stopInOrder(patience time.Duration) {
 			t.noticed = t.noticed || watched
 			return
 		}
+	}
+}
+
+func (t *tree) noteState(p stat) {
+	if t.stopped == nil {
+		t.stopped = map[identity]bool{}
+	}
+	if p.state == "T" {
+		t.stopped[p.identity()] = true
+	} else if t.stopped[p.identity()] && strings.ContainsAny(p.state, "RS") && !t.cgroup.has(p.pid) {
+		t.wentOn = true
 	}
 }
 
@@ -222,7 +237,7 @@ func statsOf(pids []int) (found []stat) {
 
 // thaw undoes freeze. Children go first, so that no shell finds that its command has stopped.
 func (t *tree) thaw() {
-	t.frozen = nil
+	t.frozen, t.stopped = nil, nil
 	for _, p := range slices.Backward(descendants()) {
 		if _, suspended := t.suspended.Load(p.identity()); !suspended && !t.cgroup.has(p.pid) {
 			p.signal(syscall.SIGCONT)

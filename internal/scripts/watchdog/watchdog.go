@@ -49,10 +49,11 @@ type watchdog struct {
 	wait    wait
 	prober  prober
 
-	tree   tree
-	shield shield
-	child  *os.Process
-	routes routes
+	tree      tree
+	freezeLog freezeLog
+	shield    shield
+	child     *os.Process
+	routes    routes
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold      func() bool
 	finishLine   *finishLine
@@ -160,15 +161,6 @@ func (w *watchdog) Warn(signal *tuttiv1.Signal) { w.signaller.warnings <- signal
 
 // Count implements watch.Processes.
 func (w *watchdog) Count() int { return len(glimpse()) }
-
-// Freeze implements watch.Processes.
-func (w *watchdog) Freeze() (all, noticed bool) {
-	all = w.tree.freeze()
-	return all, w.tree.noticed
-}
-
-// Thaw implements watch.Processes.
-func (w *watchdog) Thaw() { w.tree.thaw() }
 
 // Kill implements watch.Processes.
 func (w *watchdog) Kill() { w.tree.kill() }
