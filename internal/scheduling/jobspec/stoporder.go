@@ -27,7 +27,31 @@ func StopOrderOf(pieces []*tuttiv1.Piece) StopOrder {
 			}
 		}
 	}
+	order.joinWorld(pieces)
 	return order
+}
+
+// joinWorld gives the pieces of an MPI world one turn, since the first to stop ends the others' ranks.
+// They do not wait for a piece that waits for any of them.
+func (o StopOrder) joinWorld(pieces []*tuttiv1.Piece) {
+	var before, later uint64
+	for i, piece := range pieces {
+		if piece.World {
+			before, later = before|o[i], later|1<<i
+		}
+	}
+	for range o {
+		for i := range o {
+			if o[i]&later != 0 {
+				later |= 1 << i
+			}
+		}
+	}
+	for i, piece := range pieces {
+		if piece.World {
+			o[i] |= before &^ later
+		}
+	}
 }
 
 // Due returns the pieces that had to wait for others, and need wait no more. Ended has a bit for each piece that has.
