@@ -273,8 +273,10 @@ func (x *Poll) GetAgo() []int64 {
 
 // Reach lists the arbiters that do not answer an agent.
 type Reach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unreached     []int32                `protobuf:"varint,1,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Unreached []int32                `protobuf:"varint,1,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	// Arbiters are those of its own site file, which may be older than its scheduler's. It has a way to no others.
+	Arbiters      []int32 `protobuf:"varint,2,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Reach) GetUnreached() []int32 {
 	return nil
 }
 
+func (x *Reach) GetArbiters() []int32 {
+	if x != nil {
+		return x.Arbiters
+	}
+	return nil
+}
+
 var File_tutti_wire_arbiter_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_arbiter_proto_rawDesc = "" +
@@ -342,9 +351,10 @@ const file_tutti_wire_arbiter_proto_rawDesc = "" +
 	"\x04Poll\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x16\n" +
 	"\x06agents\x18\x02 \x03(\x05R\x06agents\x12\x10\n" +
-	"\x03ago\x18\x03 \x03(\x03R\x03ago\"%\n" +
+	"\x03ago\x18\x03 \x03(\x03R\x03ago\"A\n" +
 	"\x05Reach\x12\x1c\n" +
-	"\tunreached\x18\x01 \x03(\x05R\tunreachedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\tunreached\x18\x01 \x03(\x05R\tunreached\x12\x1a\n" +
+	"\barbiters\x18\x02 \x03(\x05R\barbitersB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_arbiter_proto_rawDescOnce sync.Once

@@ -33,6 +33,8 @@ type arbitration struct {
 	tendTimer  timers.Timer
 	tendAt     core.Time
 	arbiters   map[int32]*arbiter
+	// chosen lists those of its site file.
+	chosen []int32
 	// reachChanged is set until the scheduler has been told.
 	reachChanged bool
 
@@ -57,7 +59,7 @@ type ward struct{ vouched, refusedUntil core.Time }
 func (a *Agent) UseArbiters(neighbours core.Neighbours, cluster *site.Cluster, number int) {
 	a.arbitration = arbitration{neighbours: neighbours, arbiters: map[int32]*arbiter{}, began: a.env.Now(), wards: map[int32]ward{}}
 	for _, own := range cluster.DistrictOf(number).ArbitersOf(number) {
-		a.arbiters[int32(own)] = &arbiter{}
+		a.arbiters[int32(own)], a.chosen = &arbiter{}, append(a.chosen, int32(own))
 	}
 	a.tendBy(a.env.Now().Add(tendEvery))
 }
@@ -174,7 +176,7 @@ func (a *Agent) reach() *wire.Reach {
 	if a.neighbours == nil {
 		return nil
 	}
-	reach := &wire.Reach{}
+	reach := &wire.Reach{Arbiters: a.chosen}
 	for _, number := range slices.Sorted(maps.Keys(a.arbiters)) {
 		if a.arbiters[number].unreached() {
 			reach.Unreached = append(reach.Unreached, number)

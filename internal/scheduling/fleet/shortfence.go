@@ -30,15 +30,12 @@ func (f *Fleet) shortFenceFor(task *wire.Task) time.Duration {
 	return wait - slackFor(wait)
 }
 
-// chooseArbiters comes before a share is first told to start. It passes over those that have long been away.
+// chooseArbiters comes before a share is first told to start. Of its agent's, it passes over those that have long been away.
 func (f *Fleet) chooseArbiters(s *share) {
 	if s.run.row.ShortFence == 0 || s.agent.reach == nil || s.row.Arbiters != nil {
 		return
 	}
-	var all []int32
-	for _, number := range f.cluster.DistrictOf(s.agent.number).ArbitersOf(s.agent.number) {
-		all = append(all, int32(number))
-	}
+	all := slices.DeleteFunc(slices.Clone(s.agent.reach.Arbiters), func(number int32) bool { return f.arbiter(number) == nil })
 	s.row.Arbiters = slices.DeleteFunc(slices.Clone(all), func(number int32) bool {
 		p := &f.agents[number-1]
 		return p.state == silent && f.env.Now().Sub(p.foundSilent) >= f.nodeTimeout

@@ -78,6 +78,13 @@ func (l *link) enqueue(envelope *wire.Envelope) {
 	}
 }
 
+// current returns the link's connection, or nil.
+func (l *link) current() *connection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn
+}
+
 func (l *link) sending() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

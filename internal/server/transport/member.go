@@ -94,10 +94,22 @@ func (t *Transport) dialOnce(l *link, address string) (*connection, error) {
 	return c, err
 }
 
-// keepAttached keeps a connection to a relay or an arbiter.
+// headStart keeps two agents that need each other from dialling at once, which would end both connections.
+const headStart = time.Second
+
+// keepAttached keeps a connection to a relay or an arbiter. If that needs this agent too, either may have opened
+// it. But neither can leave that to the other, whose end of an idle connection may outlast this one's by minutes.
 func (t *Transport) keepAttached(l *link) {
 	pause, failed := redialEvery, false
 	for wait := time.Duration(0); t.rest(wait, l.nudge); {
+		if t.self.Agent < l.peer.Agent && t.dials(l.peer, t.self) {
+			t.rest(headStart, nil)
+		}
+		if c := l.current(); c != nil {
+			<-c.ctx.Done()
+			wait = around(redialEvery)
+			continue
+		}
 		address := t.relays.get(l.peer.Agent)
 		if address == "" {
 			wait = time.Duration(core.Never)

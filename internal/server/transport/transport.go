@@ -169,11 +169,11 @@ func (t *Transport) candidates() (addrs []core.Addr) {
 
 // dials reports whether from may open a connection to to. Agents dial their cluster's
 // replicas, their relays and their arbiters, and a cluster's replicas dial the parent's. Among
-// replicas, or agents that need each other, the higher number dials the lower. No other pair may talk.
+// replicas, the higher number dials the lower. No other pair may talk.
 func (t *Transport) dials(from, to core.Addr) bool {
 	switch {
 	case to.Agent != 0:
-		return from.Agent != 0 && t.needs(from.Agent, to.Agent) && (from.Agent > to.Agent || !t.needs(to.Agent, from.Agent))
+		return from.Agent != 0 && t.needs(from.Agent, to.Agent)
 	case from.Group == to.Group:
 		return from.Agent != 0 || from.Replica > to.Replica
 	default:
