@@ -29,12 +29,11 @@ func (l *looker) FindReceipt(_ *wire.Receipt, done func(wire.Finding, *wire.Shar
 	l.w.after(l.delay, func() { l.w.onHost(l.host, func() { done(finding, exit) }) })
 }
 
-func (w *world) bootLooker(h *host, l *looker) *looker {
+func (w *world) bootLooker(h *host, l *looker) {
 	l.w, l.host = w, h
 	w.cut(h)
 	h.agent = agent.New(h.env, w.cluster, h.number, l)
 	w.connect(h)
-	return l
 }
 
 func (w *world) fate() jobspec.Fate {
