@@ -2159,10 +2159,12 @@ func (x *JobNews) GetOldPieces() []*OldPiece {
 
 // An OldPiece is one that a restore has made its cluster forget, and that came to its own end before it could be stopped.
 type OldPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Report        string                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Report  string                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// Stopped marks one of a bridge's that had only begun.
+	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2216,6 +2218,13 @@ func (x *OldPiece) GetReport() string {
 		return x.Report
 	}
 	return ""
+}
+
+func (x *OldPiece) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 // Ask requests a Quote, and watches the part if it is new. For a part with a
@@ -5672,11 +5681,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04made\x18\x04 \x01(\bH\x00R\x04made\x88\x01\x01B\a\n" +
 	"\x05_madeB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fenced\"N\n" +
+	"\a_fenced\"h\n" +
 	"\bOldPiece\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\tR\x06report\"\xbf\x01\n" +
+	"\x06report\x18\x03 \x01(\tR\x06report\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +

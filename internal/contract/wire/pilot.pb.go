@@ -686,8 +686,10 @@ type PilotReceipt struct {
 	Share *ShareState `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
 	Swept bool        `protobuf:"varint,2,opt,name=swept,proto3" json:"swept,omitempty"`
 	// Job is Slurm's number for the pilot's job, whose name its owner may have changed.
-	Job           uint64    `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
-	Findings      *Findings `protobuf:"bytes,4,opt,name=findings,proto3" json:"findings,omitempty"`
+	Job      uint64    `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Findings *Findings `protobuf:"bytes,4,opt,name=findings,proto3" json:"findings,omitempty"`
+	// Attempt is for a restored bridge, which knows the piece only by its label.
+	Attempt       uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *PilotReceipt) GetFindings() *Findings {
 		return x.Findings
 	}
 	return nil
+}
+
+func (x *PilotReceipt) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
@@ -821,12 +830,13 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\x12\x15\n" +
 	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\x12*\n" +
 	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12-\n" +
-	"\x05stage\x18\x84\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05stage\"\x96\x01\n" +
+	"\x05stage\x18\x84\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05stage\"\xb0\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x120\n" +
-	"\bfindings\x18\x04 \x01(\v2\x14.tutti.wire.FindingsR\bfindingsB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\bfindings\x18\x04 \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\rR\aattemptB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_pilot_proto_rawDescOnce sync.Once

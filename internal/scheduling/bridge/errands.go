@@ -163,7 +163,7 @@ func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
 	inUse := map[string]bool{}
 	for _, j := range c.view.own {
 		switch {
-		case j.State >= Completing:
+		case j.State >= Completing, c.unreported(j) != nil:
 		case c.view.jobs[j.key()] == j && (wanted[j.key()] || c.book.exiting[j.key()] != 0), c.sparesOldPilot(j):
 			// Slurm keeps a reservation for as long as it has a job, whose label adds a piece to its own.
 			inUse[j.Label[:max(0, strings.LastIndex(j.Label, "-"))]] = true

@@ -117,6 +117,8 @@ func (b *book) troubleWith(p *piece) trouble {
 		t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
 	case j != nil && j.Requeued && j.State < Running:
 		t = trouble{why: fmt.Sprintf("Slurm requeued its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: true}
+	case j != nil && j.State == Running && b.fresh() && b.view.covers(h.row.Part) && p.misplaced(j):
+		t.why, t.passing = fmt.Sprintf("Slurm gave its job %d other nodes than the piece asked for", j.ID), true
 	case h.unclaimed() && b.hasVanished(p):
 		t.why, t.passing = "Slurm no longer knows its job", true
 	case j == nil || j.State != Over && j.Verdict == 0:

@@ -26,6 +26,8 @@ type line struct {
 	sweepDue bool
 
 	admitted admitted
+	// oldPieces has those that the parent has acknowledged.
+	oldPieces []*wire.OldPiece
 }
 
 // A part is a workflow's pieces on this cluster.

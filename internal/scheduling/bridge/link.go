@@ -71,6 +71,7 @@ func (b *book) Rank(*wire.Rank) {}
 
 // JobNews says of every id that it was never given out. A bridge has no jobs of its own.
 func (l *line) JobNews(news *wire.JobNews) {
+	l.oldPieces = append(l.oldPieces, news.OldPieces...)
 	if news.GetFenced() && !l.state.Fenced {
 		l.tell(&wire.JobNews{Fenced: new(false)})
 	}

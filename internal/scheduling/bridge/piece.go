@@ -199,7 +199,7 @@ func (p *piece) saveLastWord() {
 
 func (p *piece) atGate() bool {
 	j := p.job()
-	return p.latest.GetReady() && !p.isToStage() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
+	return p.latest.GetReady() && !p.isToStage() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j) && !p.misplaced(j)
 }
 
 // lastRunning is the last time at which all of the piece is known to have been running.

@@ -180,6 +180,10 @@ func (b *book) stepUnclaimed(h *hold) {
 		return
 	}
 	for _, p := range h.pieces {
+		if p.row.Failures != 0 && p.atGate() {
+			p.row.Failures = 0
+			h.save()
+		}
 		if p.saveLastWord(); p.deferred() {
 			if b.reached(h, b.queueDue(p)) {
 				b.queuePilot(p)
@@ -275,7 +279,7 @@ func (b *book) deferPiece(p *piece, why string) *piece {
 // noteArrival follows a call. It saves when a queued pilot first came to its gate.
 func (p *piece) noteArrival() {
 	if now := int64(p.hold.env.Now()); p.hold.queued() && p.row.Arrived == 0 && p.latest.Ready {
-		p.row.Arrived, p.row.QueuedFor, p.row.Failures = now, now-p.row.QueuedAt, 0
+		p.row.Arrived, p.row.QueuedFor = now, now-p.row.QueuedAt
 	}
 }
 
@@ -332,7 +336,14 @@ func (h *hold) lastOffer(partners aim) core.Time {
 func (b *book) reasonToLeave(p *piece) string {
 	h, j, arrived := p.hold, p.job(), core.Time(p.row.Arrived)
 	if arrived == 0 {
-		if j != nil && j.State == Running && b.reached(h, j.Start.Add(b.view.allowance(h.row.Part).prolog+leastPatience)) {
+		if j == nil || j.State != Running {
+			return ""
+		}
+		due := j.Start.Add(b.view.allowance(h.row.Part).prolog + leastPatience)
+		if j.Booting {
+			due = due.Add(b.view.LeadTime) // That covers Slurm's own patience. It dates the start afresh once the nodes are up.
+		}
+		if b.reached(h, due) {
 			b.suspect(h, cmp.Or(short(p.latest.GetMissing()), j.First))
 			return fmt.Sprintf("its Slurm job %d did not come to the gate", j.ID)
 		}

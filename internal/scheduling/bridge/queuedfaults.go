@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -25,6 +26,18 @@ func (p *piece) wasTaken() bool { return p.submissions > 0 || p.row.Job != 0 || 
 // hasVanished reports whether Slurm no longer has such a pilot, and that is silent.
 func (b *book) hasVanished(p *piece) bool {
 	return p.wasTaken() && p.job() == nil && b.fresh() && b.reached(p.hold, p.heard.Add(callGap))
+}
+
+// misplaced reports whether a queued pilot that runs has any node which does not suit its piece, or too few. Its owner
+// may have changed the job while it waited, or an admin the partition.
+func (p *piece) misplaced(j *Job) bool {
+	if !p.hold.queued() {
+		return false
+	}
+	v := p.hold.view
+	classes := v.classesOf(p.hold.row.Part.Pieces[p.index])
+	unsuited := func(n int32) bool { return !slices.Contains(classes, int32(v.Nodes[n].Class)) }
+	return len(j.Nodes) != j.Size || j.Size != int(p.size()) || slices.ContainsFunc(j.Nodes, unsuited)
 }
 
 // replaceLost defers a piece until it may have another pilot.

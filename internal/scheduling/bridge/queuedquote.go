@@ -95,6 +95,8 @@ func (h *hold) describeWait() (text string) {
 			if j.Reason != "" && j.Reason != "None" {
 				text += " (" + j.Reason + ")"
 			}
+		case j.Booting:
+			text = fmt.Sprintf("its Slurm job %d waits for its nodes to boot", j.ID)
 		case text == "":
 			text = fmt.Sprintf("its Slurm job %d has its nodes, and waits for its partners", j.ID)
 		}

@@ -22,15 +22,20 @@ type restoreFence struct {
 	stopping core.Time
 }
 
-// stopsOldPilot reports whether a call is from one that still runs its script. That is to have its whole grace, as for a requeue.
-func (c *clerk) stopsOldPilot(m *wire.PilotCall) bool {
+// ranBeforeRestore reports whether a call is from an old pilot that has begun its script.
+func (c *clerk) ranBeforeRestore(m *wire.PilotCall) bool {
 	p := c.book.pilots[m.Token]
 	known := p != nil && (p.hold.row.Phase != ended || p.row.Job != 0)
-	if !c.state.Fenced || known || !m.Share.GetRan() || m.Share.Phase == wire.ShareState_PHASE_ENDED {
-		return false
+	return c.state.Fenced && !known && m.Share.GetRan()
+}
+
+// stopOldPilot gives that its whole grace, as for a requeue. It is then to leave a receipt, which says what piece it was.
+func (c *clerk) stopOldPilot(m *wire.PilotCall) *wire.PilotOrders {
+	if m.Share.Phase == wire.ShareState_PHASE_ENDED {
+		return &wire.PilotOrders{Dismissed: true, Receipt: true}
 	}
 	c.fence.stopping = c.env.Now()
-	return true
+	return &wire.PilotOrders{Kill: wire.Outcome_OUTCOME_REQUEUED}
 }
 
 // sparesOldPilot reports whether a job's cancel must wait, since it would add a SIGTERM and end the grace at KillWait.
@@ -51,7 +56,7 @@ func (c *clerk) followFence(nodesOut bool) {
 	f.first, f.unwantedSince, f.clearSince = cmp.Or(f.first, c.back), cmp.Or(f.unwantedSince, c.back), cmp.Or(f.clearSince, c.back)
 	until := f.unwantedSince.Add(pilot.FenceTime + tail)
 	switch {
-	case c.hasOldPilot(Running):
+	case c.reportOldReceipts() || c.hasOldPilot(Running):
 		f.unwantedSince, f.clearSince, until = 0, 0, core.Never
 	case nodesOut || c.hasOldPilot(Completing):
 		f.clearSince = 0
@@ -66,12 +71,30 @@ func (c *clerk) followFence(nodesOut bool) {
 }
 
 func (c *clerk) hasOldPilot(state JobState) bool {
-	return slices.ContainsFunc(c.view.own, func(j *Job) bool { return j.State == state && c.isOldPilot(j) })
+	return slices.ContainsFunc(c.view.own, func(j *Job) bool { return j.State == state && c.isOldPilot(j) }) || c.othersOldPilot(state) != 0
+}
+
+// othersOldPilot returns the number of one that has another bridge's name, or zero. A site that is restored into an empty folder
+// gives new names. It cancels none of those, since the site of which it is a copy may still be working.
+func (c *clerk) othersOldPilot(state JobState) uint64 {
+	for i := 0; c.view != nil && i < len(c.view.OthersPilots); i++ {
+		if j := &c.view.OthersPilots[i]; j.State == state && c.isOldPilot(j) {
+			return j.ID
+		}
+	}
+	return 0
 }
 
 // isOldPilot reports whether a job is one from before the restore. Anyone can make up a label, so a job that came later is none.
 func (c *clerk) isOldPilot(j *Job) bool {
+	return c.oldWorkflow(j.Label) != 0 && j.Submitted <= c.fence.first
+}
+
+// oldWorkflow returns the one in a label from before the restore, or zero.
+func (c *clerk) oldWorkflow(label string) uint64 {
 	var job, attempt, count uint64
-	_, err := fmt.Sscanf(j.Label, "%d-%d-%d", &job, &attempt, &count)
-	return err == nil && count <= c.state.Era && j.Submitted <= c.fence.first
+	if _, err := fmt.Sscanf(label, "%d-%d-%d", &job, &attempt, &count); err != nil || count > c.state.Era {
+		return 0
+	}
+	return job
 }

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -23,8 +24,8 @@ func (b *Bridge) Serve(call *core.Call) {
 		switch {
 		case request.Guard != "":
 			b.env.Reply(call, b.book.serveGuard(request), nil)
-		case b.clerk.stopsOldPilot(request):
-			b.env.Reply(call, &wire.PilotOrders{Kill: wire.Outcome_OUTCOME_REQUEUED}, nil)
+		case b.clerk.ranBeforeRestore(request):
+			b.env.Reply(call, b.clerk.stopOldPilot(request), nil)
 		default:
 			b.book.servePilot(call, request)
 		}
@@ -85,7 +86,9 @@ func (b *Bridge) status() *tuttiv1.StatusResponse {
 	if err := b.clerk.pulseFailure; err != nil && b.fresh() {
 		status.Warnings = append(status.Warnings, "its holds would outlast the bridge: "+err.Error())
 	}
-	if b.state.Fenced && b.clerk.fence.clearSince == 0 {
+	if job := b.clerk.othersOldPilot(Running); b.state.Fenced && job != 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Slurm's job %d may be a piece of the site that this one was restored from, so no script starts again until it has ended", job))
+	} else if b.state.Fenced && b.clerk.fence.clearSince == 0 {
 		status.Warnings = append(status.Warnings, "a piece from before the restore may be running, so no script starts again until Slurm has every node in service, or for 12 minutes")
 	}
 	if !b.link.Up() {

@@ -68,6 +68,8 @@ type Scan struct {
 	Nodes        []Node
 	Jobs         []Job
 	Reservations []Reservation
+	// OthersPilots has the jobs with nodes that are named like another bridge's. Each has only its number, label, state and submit time.
+	OthersPilots []Job
 	// Others has the settings of the partitions that were named. With those, Members has the partitions of
 	// each class, in which "" is the bridge's own.
 	Others  map[string]Settings
@@ -169,6 +171,8 @@ type Job struct {
 	Eligible core.Time
 	// Suspended marks a Running job whose end Slurm will reckon afresh from its limit.
 	Suspended bool
+	// Booting marks a Running job whose nodes Slurm has yet to make ready.
+	Booting bool
 	// Requeued marks one of the bridge's that Slurm has put back in its queue, as it may after a prolog that failed.
 	Requeued bool
 	// Preemptible, unless it is zero, is from when an urgent piece would end this Running job. Grace is how long Slurm may put that off.

@@ -27,6 +27,12 @@ func MayBeDone(run *wire.RunStatus) bool {
 	return CameToItsEnd(run) || ExitedWithZero(run) && run.Wish == wire.Wish_WISH_UNSPECIFIED
 }
 
+// ZeroInGrace reports whether a script that was told to stop for another run exited with 0. It may have finished, or only saved.
+func ZeroInGrace(state *wire.ShareState) bool {
+	told := state.Outcome == wire.Outcome_OUTCOME_PREEMPTED || state.Outcome == wire.Outcome_OUTCOME_REQUEUED && state.Killed
+	return told && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
+}
+
 // CountNodes counts a run's.
 func CountNodes(run *wire.RunStatus) int32 {
 	names, _ := hostlist.Expand(run.GetNodes()) // A list that cannot be read has none.

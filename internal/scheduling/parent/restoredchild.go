@@ -40,7 +40,7 @@ func (p *Parent) hearOldPiece(l *link, piece *wire.OldPiece) {
 	if w.row.Attempt == piece.Attempt {
 		p.lobby.HoldAsRestored(w.id, l.cluster.Name+" has lost its record of it", false)
 	}
-	p.lobby.HearOldStart(w.id, piece.Attempt, piece.Report, true)
+	p.lobby.HearOldStart(w.id, piece.Attempt, piece.Report, !piece.Stopped)
 }
 
 func (p *Parent) setFence(l *link, stands bool) {

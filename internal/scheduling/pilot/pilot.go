@@ -60,6 +60,7 @@ type Pilot struct {
 	answered, leaveAt core.Time
 	// opens is T by its own clock, or zero before go.
 	opens   core.Time
+	attempt uint32
 	receipt receipt
 	// affirmed is when the piece was last known to be wanted, and enquired when Slurm was last asked.
 	affirmed, enquired core.Time
@@ -120,7 +121,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case orders.Start != nil && p.next.Lease == 0:
 		start := orders.Start
 		start.Share, start.Nodes, start.Fence, p.affirmed = share, p.arm.Nodes, int64(p.answered.Add(FenceTime)), p.answered
-		p.next.Lease, p.due, p.opens = start.Lease, 0, core.Time(start.Window.Opens)
+		p.next.Lease, p.due, p.opens, p.attempt = start.Lease, 0, core.Time(start.Window.Opens), start.Attempt
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
 	case orders.Stage != nil && p.next.Staging == nil:
 		p.next.Staging, p.due = &wire.Staging{}, 0

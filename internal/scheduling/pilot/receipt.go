@@ -69,7 +69,7 @@ func (p *Pilot) advanceReceipt() (next core.Time) {
 	p.receipt.due = core.Never
 	end := p.next.Share
 	detail, opens := []rune(end.Detail), cmp.Or(int64(p.opens), end.Ended)
-	p.env.File(&wire.PilotReceipt{Swept: p.env.Swept(), Findings: p.next.Findings, Share: &wire.ShareState{
+	p.env.File(&wire.PilotReceipt{Attempt: p.attempt, Swept: p.env.Swept(), Findings: p.next.Findings, Share: &wire.ShareState{
 		Phase: end.Phase, Outcome: end.Outcome, ExitCode: end.ExitCode, Detail: string(detail[:min(len(detail), maxDetail)]), CostsTry: end.CostsTry,
 		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens), Stopped: max(0, end.Stopped-opens), Killed: end.Killed,
 		HeldUp: end.HeldUp, WholePieces: end.WholePieces, CutFrom: end.CutFrom, Wish: end.Wish,

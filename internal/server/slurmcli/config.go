@@ -210,6 +210,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
 	lacks(c.Reserves() && (partition["ExclusiveTopo"] == "YES" || partition["Exclusive"] == "TOPO"),
 		"Slurm's partition %s gives each job a whole block or switch (ExclusiveTopo), and a bridge reserves only nodes: give it a partition without that", read.partition)
+	lacks(!c.Reserves() && strings.HasPrefix(partition["OverSubscribe"], "FORCE") && partition["OverSubscribe"] != "FORCE:1",
+		"Slurm's partition %s puts several jobs on a node (OverSubscribe=FORCE), and a piece needs its nodes to itself: give it another partition", read.partition)
 	lacks(c.Reserves() && (all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1"),
 		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
 	lacks(c.Reserves() && all["OverTimeLimit"] == "UNLIMITED", "with OverTimeLimit=UNLIMITED no time is safe to promise: set a number of minutes")

@@ -64,6 +64,22 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 	return j
 }
 
+// anyBridgesName matches the prefix and the label of a job that any bridge may have made.
+var anyBridgesName = regexp.MustCompile(`^(tutti-[0-9a-f]{8}-)([a-z0-9-]+)$`)
+
+func (c *Client) addOthersPilot(s *bridge.Scan, r record) {
+	if isPending(r["State"]) || isOver(r["State"]) {
+		return
+	}
+	if name := anyBridgesName.FindStringSubmatch(r["Name"]); name != nil && name[1] != c.prefix {
+		j := bridge.Job{ID: r.jobID().Number, Label: name[2], Submitted: r.jobID().Submitted, State: bridge.Running}
+		if r["State"] == "COMPLETING" {
+			j.State = bridge.Completing
+		}
+		s.OthersPilots = append(s.OthersPilots, j)
+	}
+}
+
 // readJob fills in a job, and reports whether it is the bridge's, or has or wants nodes of its partition.
 func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters bool) {
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
@@ -94,7 +110,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		r.readEnd(&j)
 		return j, j.Label != ""
 	default:
-		j.State, j.Suspended = bridge.Running, state == "SUSPENDED"
+		j.State, j.Suspended, j.Booting = bridge.Running, state == "SUSPENDED", state == "CONFIGURING" || state == "POWER_UP_NODE"
 		if j.End == 0 || j.Suspended {
 			j.End = max(j.End, j.Start).Add(j.Limit)
 		}

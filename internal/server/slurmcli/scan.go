@@ -109,6 +109,7 @@ func (c *Client) readScan(config *config, said *sayings, known map[bridge.JobID]
 	urgentPriority := c.urgentPriority(&config.preemption, jobs)
 	for _, r := range jobs {
 		r["ExcNodes"] = config.excluded[r["JobID"]]
+		c.addOthersPilot(s, r)
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]

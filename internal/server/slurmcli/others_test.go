@@ -1,0 +1,28 @@
+package slurmcli
+
+import (
+	"strings"
+	"testing"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
+)
+
+func TestAScanShowsAnotherBridgesRunningPilot(t *testing.T) {
+	t.Parallel()
+	c, login := plainClient()
+	login.job["State"], login.job["Name"] = "RUNNING", "tutti-0123abcd-1000-1-1-0"
+	if s, err := c.Scan(nil); err != nil || len(s.OthersPilots) != 1 || s.OthersPilots[0].Label != "1000-1-1-0" || s.OthersPilots[0].State != bridge.Running {
+		t.Errorf("got %+v and %v", s, err)
+	}
+}
+
+func TestAPartitionThatForcesJobsToShareNodesIsNoUseToAPlainAccount(t *testing.T) {
+	t.Parallel()
+	for setting, named := range map[string]bool{"FORCE:4": true, "FORCE:1": false, "YES:4": false} {
+		obstacles := parse(&Client{Slurm: site.Slurm{Rights: site.User}}, "", "OverSubscribe="+setting+" "+usualPartition).Obstacles
+		if strings.Contains(strings.Join(obstacles, ""), "OverSubscribe") != named {
+			t.Errorf("with %s the obstacles are %q", setting, obstacles)
+		}
+	}
+}
