@@ -150,7 +150,9 @@ func (s *sender) sortResult(e *wire.CopyFrame_Entry, earlier bool) bool {
 		if v.Home != s.ledger.home {
 			continue
 		}
-		e.Crossed = append(e.Crossed, v.Sum)
+		if v.Arrived || v.Result { // An input that was only on its way may never have been here.
+			e.Crossed = append(e.Crossed, v.Sum)
+		}
 		// A link cannot be given a time, so its own says nothing.
 		if (v.Arrived || !v.Result) && (len(e.Target) > 0 && !v.Result || v.Modified == e.Modified) && v.Size == e.Size {
 			if sum, err := s.sumOf(from, from.name(e), e); err == nil && string(sum[:]) == string(v.Sum) {

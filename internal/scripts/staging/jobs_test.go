@@ -262,6 +262,20 @@ func TestInputsLeaveAResultThatIsNotHome(t *testing.T) {
 	holds(t, home, "state/0", "checkpoint", "state/1", "old")
 }
 
+func TestAnInputThatNeverArrivedIsNotTakenForTheSourceOfAResult(t *testing.T) {
+	home, submit := newJobs(t)
+	running := submit("a", "", "state").starts()
+	fill(t, home, "state", "by hand")
+	// This stands for a copy of inputs that was given up just before its roll.
+	sum := hashOf(0, []byte("by hand"))
+	given := &ledger{End: submit("a", "state", "").rig(false).to}
+	places, _ := running.rig(true).to.places()
+	given.home = places.Home
+	must(t, given.add([]*version{{Name: []byte("state"), Size: 7, Sum: sum[:]}}))
+	running.writes("state", "the run's").copies(true, "has changed at home")
+	holds(t, home, "state", "by hand", "state+", "the run's")
+}
+
 func TestAnInputThatARunHasChangedIsKeptWhenTheNextGetsAFreshOne(t *testing.T) {
 	home, submit := newJobs(t)
 	fill(t, home, "data/a", "fresh")

@@ -64,7 +64,7 @@ func (w *world) pick(all ...string) string { return all[w.IntN(len(all))] }
 func (w *world) step() {
 	switch n := w.IntN(20); {
 	case len(w.runs) == 0, n < 2 && len(w.runs) < 5:
-		dir, in, out := w.pick("home", "x", "x", "y"), w.pick("", "state", "state"), w.pick("results", "state", "state results")
+		dir, in, out := w.pick("home", "x", "y"), w.pick("", "state", "state"), w.pick("results", "state", "state results")
 		tasks := 1 + w.IntN(3)
 		for i := range tasks {
 			r := &run{job: w.submit(dir, in, out), wrote: map[string]int{}}
@@ -158,10 +158,12 @@ func (w *world) copy(r *run, results bool) (report *wire.CopyReport) {
 		if !results {
 			r.atHome = home
 		}
-		writes, moment, other := 0, listingWrite+w.IntN(4), w.runs[w.IntN(len(w.runs))]
+		writes, moment := 0, listingWrite+w.IntN(3)
 		try.before = func() {
 			if writes++; writes == moment {
-				w.fillOpen(other)
+				for _, other := range w.runs {
+					w.fillOpen(other)
+				}
 			}
 		}
 		if w.IntN(4) == 0 {
@@ -169,7 +171,9 @@ func (w *world) copy(r *run, results bool) (report *wire.CopyReport) {
 		}
 		report = try.try()
 		w.Logf("job %d of %d in %s, with %v and %v, results %v: %v", r.id, r.array, filepath.Base(r.dir), r.in, r.out, results, report)
-		w.checkCopy(r, home, far)
+		if w.checkCopy(r, home, far); r.dir == w.home && report.Trouble != "" && !report.Missing {
+			w.Fatalf("job %d works in the folder of submission, and has failed: %s", r.id, report.Trouble)
+		}
 	}
 	return report
 }
