@@ -8,9 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
+	"time"
 
 	"tutti/internal/contract/wire"
 )
@@ -42,8 +40,9 @@ type incoming struct {
 	// dropped is set if a block has not come, begun while there may be a partial file, and sealed once that is whole.
 	dropped, begun, sealed bool
 
-	// The rest is set by judge.
+	// The rest is set by judge. Same says that what has its name has its bytes too.
 	action   action
+	same     bool
 	refusal  error
 	judged   int
 	modified int64
@@ -180,13 +179,10 @@ func (f *incoming) seal(umask fs.FileMode) (err error) {
 	return err
 }
 
-// stamp gives a file the entry's mode and time, and returns that time as its file system keeps it.
+// stamp gives the partial file the entry's mode and time, and returns that time as its file system keeps it.
 func (f *incoming) stamp(file *os.File, umask fs.FileMode) (modified int64, _ error) {
-	times := [2]unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(f.entry.Modified)}
-	if err := file.Chmod(modeOf(f.entry).Perm() &^ umask); err != nil {
+	if err := errors.Join(file.Chmod(modeOf(f.entry).Perm()&^umask), f.to.root.Chtimes(f.partial, time.Time{}, time.Unix(0, f.entry.Modified))); err != nil {
 		return 0, err
-	} else if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, file.Fd(), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0); errno != 0 {
-		return 0, errno // This is futimens, which package unix lacks.
 	}
 	info, err := file.Stat()
 	if err != nil {

@@ -383,6 +383,36 @@ func TestAFileWithAnotherNameKeepsItsModeAndTime(t *testing.T) {
 	}
 }
 
+// A receiver that set a file's time in place could do so after a pause, when the file has been written again.
+func TestAFileWithTheRightBytesIsNeverAlteredInPlace(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "data", "same")
+	j := submit("a", "data", "").starts()
+	old, err := os.Open(j.dir + "/data")
+	must(t, err, os.Chtimes(home+"/data", time.Time{}, time.Unix(5, 0)))
+	defer old.Close()
+	submit("a", "data", "").starts()
+	before, err := old.Stat()
+	after, failure := os.Stat(j.dir + "/data")
+	if must(t, err, failure); before.ModTime().Unix() == 5 || after.ModTime().Unix() != 5 {
+		t.Error(before.ModTime(), after.ModTime())
+	}
+}
+
+func TestAnEmptyInputDoesNotReplaceAFileThatATaskHasJustOpened(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "log", "")
+	must(t, os.Chtimes(home+"/log", time.Time{}, time.Unix(5, 0)))
+	first := submit("a", "log", "").inArray().starts()
+	open, err := os.Create(first.dir + "/log")
+	must(t, err)
+	submit("a", "log", "").inArray().starts()
+	submit("a", "log", "").starts()
+	_, err = open.WriteString("line")
+	must(t, err, open.Close())
+	holds(t, first.dir, "log", "line")
+}
+
 func TestOddNamesAndTimesArrive(t *testing.T) {
 	home, submit := newJobs(t)
 	j := submit("a", "", ".").starts().writes(".tutti-x.part", "mine")

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"tutti/internal/contract/wire"
 )
@@ -41,7 +41,9 @@ func yields(result, found *wire.CopyFrame_Entry) bool {
 func (r *receiver) prepare(f *incoming) {
 	err := r.judge(f)
 	if err == nil && (f.action == put || f.action == beside || f.action == aside) {
-		err = f.seal(r.Umask)
+		if err = f.seal(r.Umask); f.same && !errors.Is(err, errChanged) && err != nil {
+			f.action, err = keep, nil // Its bytes are right.
+		}
 	}
 	if err != nil || f.action == leave {
 		r.conclude(f, err)
@@ -58,7 +60,7 @@ func (r *receiver) judge(f *incoming) error {
 	}
 	name, before := f.to.name(f.entry), f.found
 	info, err := f.to.root.Lstat(name)
-	switch f.action, f.found = put, nil; {
+	switch f.action, f.found, f.same = put, nil, false; {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
@@ -75,30 +77,31 @@ func (r *receiver) judge(f *incoming) error {
 	})
 	// Its blocks have been compared already, unless it has changed since or the partial file had some.
 	compared := f.basis == f.to && f.resumed == 0 && f.judged == 1 && isVersion(info, before)
+	f.same = compared && f.borrows == blocksIn(f.entry.Size) || !compared && f.found.Size == f.entry.Size && sum() == string(f.sum[:])
 	switch {
 	case yields(f.entry, f.found):
 		f.action = leave
-	case compared && f.borrows == blocksIn(f.entry.Size), !compared && f.found.Size == f.entry.Size && sum() == string(f.sum[:]):
-		if !r.needsOwnCopy(f, info) {
-			f.action = keep
-		}
+	case f.same && f.hasTimeAndMode(r.Umask):
+		f.action = keep
 	case r.Order.Results:
 		r.judgeResult(f, sum)
 	default:
 		r.judgeInput(f, sum)
 	}
+	// The right bytes are never in the way. But a job may have their file open, above all if it is empty.
+	if f.same && f.action == aside && f.entry.Size > 0 {
+		f.action = put
+	} else if f.same && f.action != put && f.action != leave {
+		f.action = keep
+	}
 	return nil
 }
 
-// needsOwnCopy reports whether a file with the right bytes differs in whether it can be run, and that is not this copy's to change.
-func (r *receiver) needsOwnCopy(f *incoming, info fs.FileInfo) bool {
-	return info.Mode().IsRegular() && !isOwn(info) && info.Mode().Perm()&0o100 != modeOf(f.entry).Perm()&^r.Umask&0o100
-}
-
-// isOwn reports whether a file is this account's, and has no other name.
-func isOwn(info fs.FileInfo) bool {
-	stat := info.Sys().(*syscall.Stat_t)
-	return int(stat.Uid) == os.Geteuid() && stat.Nlink == 1
+// hasTimeAndMode reports whether what has its name needs neither, on a file system that may keep only seconds.
+// They are never set in place, since the file may have other names, or be written at any moment.
+func (f *incoming) hasTimeAndMode(umask fs.FileMode) bool {
+	has, wants := f.found.Modified, f.entry.Modified
+	return !modeOf(f.entry).IsRegular() || modeOf(f.found).Perm() == modeOf(f.entry).Perm()&^umask && (has == wants || has == wants-wants%int64(time.Second))
 }
 
 // judgeResult replaces what was at home when the job's inputs were copied, and what the piece's folder has had.
@@ -113,7 +116,7 @@ func (r *receiver) judgeResult(f *incoming, sum func() string) {
 func (r *receiver) judgeInput(f *incoming, sum func() string) {
 	name := f.to.path(f.entry)
 	hasBeenHome := func(v *version) bool {
-		return (v.Arrived && !v.Beside || !v.Result) && v.Size == f.found.Size && string(v.Sum) == sum()
+		return (v.Arrived && !v.Beside || !v.Result) && v.Size == f.found.Size && (v.Modified == f.found.Modified || !modeOf(f.found).IsRegular()) && string(v.Sum) == sum()
 	}
 	if slices.ContainsFunc(r.ledger.of(name), hasBeenHome) {
 		return

@@ -59,7 +59,7 @@ func (r *receiver) name(f *incoming) (err error) {
 	case refuse:
 		return f.refusal
 	case keep:
-		err = f.adopt(r.Umask)
+		f.modified, err = f.found.Modified, f.to.check(name, f.found)
 	case beside:
 		// The name has the bytes' sum, so one that is taken is from an earlier try.
 		if err = f.rename(otherName(name, f.sum[:]), nil); err == nil || errors.Is(err, errTaken) {
@@ -72,7 +72,9 @@ func (r *receiver) name(f *incoming) (err error) {
 			err = f.rename(name, nil)
 		}
 	default:
-		err = f.rename(name, f.found)
+		if err = f.rename(name, f.found); f.same && errors.Is(err, fs.ErrPermission) {
+			f.modified, err = f.found.Modified, nil // It is another account's, and its bytes are right.
+		}
 	}
 	if err == nil {
 		r.mu.Lock()
@@ -86,28 +88,6 @@ func (r *receiver) name(f *incoming) (err error) {
 func otherName(name string, mark []byte) string {
 	base := path.Base(name)
 	return path.Join(path.Dir(name), fmt.Sprintf("%s.tutti-%.4x", base[:min(len(base), 240)], mark))
-}
-
-// adopt gives the entry's mode and time to the file that has its bytes, unless another name or account has that too.
-func (f *incoming) adopt(umask fs.FileMode) error {
-	if !modeOf(f.entry).IsRegular() {
-		return f.to.check(f.to.name(f.entry), f.found)
-	}
-	file, err := f.to.root.OpenFile(f.to.name(f.entry), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if isGone(err) {
-		return errTaken
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || !looksUnwritten(info, f.found) {
-		return cmp.Or(err, errTaken)
-	}
-	if f.modified = f.found.Modified; isOwn(info) && (f.modified != f.entry.Modified || info.Mode().Perm() != modeOf(f.entry).Perm()&^umask) {
-		f.modified, err = f.stamp(file, umask)
-	}
-	return err
 }
 
 // check fails unless a name still has some version, or nothing if that is nil.
