@@ -67,13 +67,18 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 }
 
 // check refuses what the site would not run. A guest, which may be nil, keeps the times that it was taken with, whatever the policy has become.
+// If nodes that it needs have been removed since, it waits for them as the site's own jobs do.
 func (l *link) check(g *guest, spec *tuttiv1.JobSpec) error {
 	maxLimit, maxGrace := l.site.Policy.MaxLimit, l.site.Policy.MaxGrace
 	if g != nil {
 		taken := g.row.Part
 		maxLimit, maxGrace = max(maxLimit, time.Duration(taken.Limit), stageInOf(taken)), max(maxGrace, time.Duration(taken.Grace))
 	}
-	return jobspec.CheckGuest(l.site, l.cluster, spec, maxLimit, maxGrace)
+	err := jobspec.CheckGuest(l.site, spec, maxLimit, maxGrace)
+	if err != nil || l.cluster.Slurm != nil || g != nil && jobspec.FitOn(l.cluster, g.row.Part.Pieces) != nil {
+		return err
+	}
+	return jobspec.FitOn(l.cluster, spec.Pieces)
 }
 
 // wellNumbered reports whether a part has a workflow's id, or that of one of its candidates.

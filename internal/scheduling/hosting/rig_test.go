@@ -40,6 +40,7 @@ var (
 // A rig is a host's real parent, child and agent. The test is the home, whose user ana may use petrel as guest1.
 type rig struct {
 	*testing.T
+	site          *site.Site
 	now           core.Time
 	parent, child core.Scheduler
 	machines      []machine
@@ -70,7 +71,7 @@ func rigOf(t *testing.T, text string, nodeHours float64) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{T: t, now: core.Time(1_800_000_000 * time.Second)}
+	r := &rig{T: t, site: s, now: core.Time(1_800_000_000 * time.Second)}
 	envs := []*coretest.Env{coretest.NewEnv(r.now), coretest.NewEnv(r.now), coretest.NewEnv(r.now)}
 	r.parent, r.child = parent.New(envs[0], s), child.New(envs[1], s, 1)
 	r.machines = []machine{{r.parent, parentPeer, envs[0]}, {r.child, childPeer, envs[1]}, {agent.New(envs[2], s.Group(1), 1, nil), agentPeer, envs[2]}}

@@ -40,8 +40,8 @@ func StartDeadline(task *wire.Task) time.Duration {
 	return core.StartDeadline
 }
 
-// CheckGuest is Check for a partner's pieces on one cluster, with the limit, begin and runtime of their job.
-func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec, maxLimit, maxGrace time.Duration) error {
+// CheckGuest is Check for a partner's pieces on one cluster, with the limit, begin and runtime of their job. It leaves out FitOn.
+func CheckGuest(s *site.Site, spec *tuttiv1.JobSpec, maxLimit, maxGrace time.Duration) error {
 	if n := len(spec.Pieces); n == 0 || n > MaxPieces {
 		return fmt.Errorf("a part needs from 1 to %d pieces, not %d", MaxPieces, n)
 	}
@@ -54,10 +54,7 @@ func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec, maxLimit, 
 	if err == nil && spec.Array != nil {
 		_, err = Indices(spec.Array.Indices)
 	}
-	if err != nil || c.Slurm != nil {
-		return err
-	}
-	return FitOn(c, spec.Pieces)
+	return err
 }
 
 // CheckWords refuses names from a partner that are unfit for a script's variables, or for a terminal.
