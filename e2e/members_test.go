@@ -85,3 +85,11 @@ func TestACredentialWorksOnceARestoreHasUndoneTheMovesThatItsUserHeardOf(t *test
 	sh.run(0, "up")
 	sh.run(0, queue...)
 }
+
+func TestACardHasReplicasThatAreNewerThanItsWritersCredential(t *testing.T) {
+	sh, _ := newOperatedSite(t, withReplicas(1))
+	sh.run(0, "credential", "ada", "--admin")
+	sh.run(0, "restart", "--site", writeFile(t, "three.toml", withReplicas(3)))
+	sh.run(0, "partner", "card", "card", "--credential", "ada.pem")
+	sh.shows(string(must(os.ReadFile(filepath.Join(sh.home, "card")))(t)), `addresses.*:\d+.*:\d+.*:\d+`)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,12 +40,21 @@ SITE/CLUSTER.`,
 	return cmd
 }
 
+// cardPatience outlasts an election. A card can be written while the site is down.
+const cardPatience = 5 * time.Second
+
 func newCardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "card FILE", Short: "Write this site's card, for a partner's admin", Args: cobra.ExactArgs(1)}
 	addresses := cmd.Flags().StringSlice("address", nil, "the `host:port` of each of the parent's replicas, in order, as the partner reaches them")
 	closed := cmd.Flags().Bool("no-address", false, "the partner cannot dial this site, which dials it")
 	cmd.MarkFlagsMutuallyExclusive("address", "no-address")
-	return asAdminVerb(cmd, func(_ context.Context, v *userVerb, args []string) error {
+	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
+		// Any answer tells the client of replicas that are newer than its credential.
+		asking, cancel := context.WithTimeout(ctx, cardPatience)
+		defer cancel()
+		if _, err := v.Status(asking, site.ParentName); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "tutti: warning: the parent does not answer, so the card has the addresses that this credential last knew")
+		}
 		name, own := v.Card()
 		card := pki.Card{Site: name, Authority: own.Authority, Addresses: own.Addresses}
 		if *addresses != nil && len(*addresses) != len(own.Addresses) {
