@@ -118,3 +118,30 @@ func TestReleasingAllThatARestoreHoldsWaitsToHearOfDependentsElsewhere(t *testin
 		t.Fatalf("once birch was back, the release gave %v", err)
 	}
 }
+
+func TestDownGivesScriptsTheirGraceAndTheyRunAgain(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	pieces := map[uint64]int{s.startSaving(s.spec(1, time.Hour, savesSlowly)): 1, s.startSaving(s.spec(1, time.Hour, savesSlowly, savesSlowly)): 2}
+	time.Sleep(15 * time.Second) // The workflow's leases grow to cover its save.
+	sh.run(0, "down")
+	sh.run(0, "up")
+	for id, count := range pieces {
+		s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		s.wantLogs(id, count, "began saved again")
+	}
+}
+
+func TestARestoreKeepsWhatAgentsKnowOfEndsSinceTheBackup(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	spec := s.spec(1, time.Hour, "echo $$ > pid; "+untilEnd)
+	spec.Held = true
+	id := s.submit(spec).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "release", fmt.Sprint(id))
+	script := s.pidsIn("pid")
+	s.loseDisks("ash")
+	s.touch("end")
+	s.deathOf(script)
+	sh.restoreWhole()
+	s.await(id, "word of its end", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "had exited with 0") })
+}

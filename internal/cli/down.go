@@ -13,8 +13,8 @@ func newDownCommand() *cobra.Command {
 		Use:   "down",
 		Short: "Stop a site's processes on this machine",
 		Long: `Down stops the schedulers and agents that run in a folder, and the scripts that
-those agents started. The folder keeps every job: "tutti up" resumes the site, and
-requeues the jobs that were running.`,
+those agents started, each with its job's grace. The folder keeps every job:
+"tutti up" resumes the site, and requeues the jobs that were running.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addDirFlag(cmd)

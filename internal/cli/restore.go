@@ -133,8 +133,8 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
-	// Only a scheduler can tell whether a frozen script may go on for its grace, and only agents with their folders can ask it.
-	keepAgents := !b.MachinesAreOff && launch.HasScripts(dir)
+	// The agents' folders have how scripts ended since the backup, and those that have yet to be stopped.
+	keepAgents := !b.MachinesAreOff
 	if !keepAgents {
 		if err := launch.StopScripts(dir); err != nil {
 			return "", err
@@ -148,7 +148,7 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if aside != "" {
 		note = fmt.Sprintf("The old data and logs are in %s.\n", aside)
 	}
-	if keepAgents {
+	if keepAgents && launch.HasScripts(dir) {
 		note += "Scripts from before are still on this machine. They are stopped, with their grace, once the site is up.\n"
 	}
 	return note, err

@@ -251,8 +251,9 @@ func (w *handle) conclude() {
 		watch.Infer(state, died)
 		_ = w.folder.write(reportFile, report, false) // If it is lost, the next agent concludes the same.
 	}
-	if stop := (&wire.ShareState{}); state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, stop) == nil {
-		state.Detail, state.Killed, state.Downed = jobspec.StoppedWithAgent, false, stop.Downed
+	if stop := (&wire.ShareState{}); state.Outcome != wire.Outcome_OUTCOME_COMPLETED && w.folder.read(stoppedFile, stop) == nil &&
+		(state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || state.Outcome == stop.Outcome) {
+		state.Outcome, state.Detail, state.Killed, state.Downed = wire.Outcome_OUTCOME_NODE_FAILURE, jobspec.StoppedWithAgent, false, stop.Downed
 	}
 	w.scripts.blameMachine(state)
 	w.scripts.postEnd(w, state)

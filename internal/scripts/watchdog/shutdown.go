@@ -111,7 +111,7 @@ func StopAllBut(dir string, spared []string) error {
 	return stopAll(dir, spared, &wire.ShareState{Downed: true}, wire.Outcome_OUTCOME_NODE_FAILURE)
 }
 
-// StopAllWithGrace is StopAll as for a requeue: each script has its job's grace, and services are stopped last.
+// StopAllWithGrace is StopAll, but each script has its job's grace, and services are stopped last.
 func StopAllWithGrace(dir string) error {
 	return stopAll(dir, nil, &wire.ShareState{Downed: true}, wire.Outcome_OUTCOME_REQUEUED)
 }
@@ -133,6 +133,9 @@ func stopAll(dir string, spared []string, note *wire.ShareState, outcome wire.Ou
 	for _, order := range left {
 		w := s.handles[order.Share]
 		if state := w.read().State; state.Phase != wire.ShareState_PHASE_ENDED || state.Outcome == wire.Outcome_OUTCOME_COMPLETED {
+			if note.Outcome = 0; state.Outcome == 0 { // No scheduler has asked for this stop.
+				note.Outcome = outcome
+			}
 			_ = w.folder.write(stoppedFile, note, true) // Without it, the job uses up a try.
 			defer w.folder.awaitClerk(Now().Add(core.KillGrace))
 		}

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tutti/internal/contract/pki"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/upkeep/admin"
@@ -35,17 +33,19 @@ func (s *Site) Down() (err error) {
 	return err
 }
 
-// Stop is Down for a site that another command may be starting or restarting. That one gives up first.
+// Stop is Down with each job's grace, for a site that another command may be starting or restarting. That one gives up first.
 func Stop(ctx context.Context, f folder.Folder) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	defer f.Stopping(ctx).Close()
-	return Down(f)
+	return down(f, watchdog.StopAllWithGrace)
 }
 
 // Down stops the processes that run in a folder on this machine, whoever started
 // them, and then their scripts. It returns how many processes it stopped.
-func Down(f folder.Folder) (int, error) {
+func Down(f folder.Folder) (int, error) { return down(f, watchdog.StopAll) }
+
+func down(f folder.Folder, stopScripts func(dir string) error) (int, error) {
 	processes, err := f.Processes()
 	if err != nil {
 		return 0, err
@@ -59,7 +59,7 @@ func Down(f folder.Folder) (int, error) {
 		wg.Go(func() {
 			ran, stopErr := stopHolder(p)
 			if stopErr == nil && p.IsAgent() {
-				stopErr = errors.Join(watchdog.StopAll(p.Data()), watchdog.StopChores(p.Programs()))
+				stopErr = errors.Join(stopScripts(p.Data()), watchdog.StopChores(p.Programs()))
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -103,20 +103,10 @@ func HasScripts(f folder.Folder) bool {
 
 // StopScripts ends, with their grace, all that has outlived the agents of a stopped site.
 func StopScripts(f folder.Folder) error {
-	processes, err := f.Processes()
+	_, err := down(f, watchdog.StopAllWithGrace)
 	if errors.Is(err, folder.ErrNoSite) {
 		return nil
 	}
-	var stops errgroup.Group
-	for _, p := range processes {
-		if p.IsAgent() {
-			stops.Go(func() error { return watchdog.StopAllWithGrace(p.Data()) })
-		}
-	}
-	if err := stops.Wait(); err != nil {
-		return err
-	}
-	_, err = Down(f)
 	return err
 }
 
