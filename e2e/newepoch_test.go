@@ -145,3 +145,16 @@ func TestARestoreKeepsWhatAgentsKnowOfEndsSinceTheBackup(t *testing.T) {
 	sh.restoreWhole()
 	s.await(id, "word of its end", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "had exited with 0") })
 }
+
+func TestNodesAddedSinceTheBackupDoNotMakeARestoreWait(t *testing.T) {
+	small := strings.Replace(smallSite, `name = "ash"`, "name = 'ash'\nnodes_per_agent = 1", 1)
+	sh, s := newOperatedSite(t, small)
+	spec := s.spec(1, time.Minute, "true")
+	spec.Held = true
+	id := s.submit(spec).Id
+	s.backUpOnceAgentsAreKnown(sh)
+	sh.run(0, "restart", "--site", writeFile(t, "larger.toml", strings.Replace(small, "ash[1-4]", "ash[1-6]", 1)))
+	sh.restoreWhole()
+	sh.run(0, "release", fmt.Sprint(id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}

@@ -117,6 +117,8 @@ type ChildState struct {
 	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Machines digests where the agents ran when a leader had last heard them all, or is zero.
 	Machines uint64 `protobuf:"fixed64,61,opt,name=machines,proto3" json:"machines,omitempty"`
+	// Agents is how many the cluster then had. Formats before 9 lack it.
+	Agents int32 `protobuf:"varint,6900,opt,name=agents,proto3" json:"agents,omitempty"`
 	// Lingering lists the agents among them whose nodes had all been removed, and might still have had work.
 	Lingering []int32 `protobuf:"varint,945,rep,packed,name=lingering,proto3" json:"lingering,omitempty"`
 	// Emptied counts the nodes of all jobs that have been preempted, and emptied_in_vain those that were for a hold which was then given up.
@@ -238,6 +240,13 @@ func (x *ChildState) GetRestored() uint64 {
 func (x *ChildState) GetMachines() uint64 {
 	if x != nil {
 		return x.Machines
+	}
+	return 0
+}
+
+func (x *ChildState) GetAgents() int32 {
+	if x != nil {
+		return x.Agents
 	}
 	return 0
 }
@@ -1525,7 +1534,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xaa\x05\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xc3\x05\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1539,7 +1548,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x1a\n" +
-	"\bmachines\x18= \x01(\x06R\bmachines\x12\x1d\n" +
+	"\bmachines\x18= \x01(\x06R\bmachines\x12\x17\n" +
+	"\x06agents\x18\xf45 \x01(\x05R\x06agents\x12\x1d\n" +
 	"\tlingering\x18\xb1\a \x03(\x05R\tlingering\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x03R\aemptied\x12'\n" +
 	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVain\x12&\n" +

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,10 +76,10 @@ func (c *Child) followMachines() {
 		c.followFence()
 		return
 	}
-	lingering := c.fleet.Lingering()
-	if machines := c.fleet.Machines(lingering); machines != 0 && (machines != c.state.Machines || !slices.Equal(lingering, c.state.Lingering)) {
-		c.state.Machines, c.state.Lingering = machines, lingering
-		c.env.Put(CounterKey, c.state)
+	s, agents, lingering := c.state, len(c.cluster.Agents), c.fleet.Lingering()
+	if machines := c.fleet.Whereabouts(agents, lingering); machines != 0 && (machines != s.Machines || agents != int(s.Agents) || !slices.Equal(lingering, s.Lingering)) {
+		s.Machines, s.Agents, s.Lingering = machines, int32(agents), lingering
+		c.env.Put(CounterKey, s)
 	}
 }
 
@@ -107,8 +108,14 @@ func (c *Child) followFence() {
 
 // oldWorkHasStopped is asked while the fence stands. It allows for machines on which the agents no longer run.
 func (c *Child) oldWorkHasStopped() bool {
+	return !c.state.Closed && (c.lobby.FenceHasPassed() || c.agentsHaveStayed())
+}
+
+// agentsHaveStayed reports whether the backup's run where it says, and any that have been added since where they first did.
+func (c *Child) agentsHaveStayed() bool {
 	s := c.state
-	return !s.Closed && (c.lobby.FenceHasPassed() || s.Machines != 0 && c.fleet.Machines(s.Lingering) == s.Machines)
+	agents := cmp.Or(int(s.Agents), len(c.cluster.Agents))
+	return s.Machines != 0 && c.fleet.Whereabouts(agents, s.Lingering) == s.Machines && !c.fleet.ReplacedAfter(agents)
 }
 
 // takeOldStarts passes their reports on to their jobs, but for array tasks that have yet to be made.
