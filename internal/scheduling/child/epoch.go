@@ -77,7 +77,7 @@ func (c *Child) followMachines() {
 		return
 	}
 	s, agents, lingering := c.state, len(c.cluster.Agents), c.fleet.Lingering()
-	if machines := c.fleet.Whereabouts(agents, lingering); machines != 0 && (machines != s.Machines || agents != int(s.Agents) || !slices.Equal(lingering, s.Lingering)) {
+	if machines := c.fleet.Machines(agents, lingering); machines != 0 && (machines != s.Machines || agents != int(s.Agents) || !slices.Equal(lingering, s.Lingering)) {
 		s.Machines, s.Agents, s.Lingering = machines, int32(agents), lingering
 		c.env.Put(CounterKey, s)
 	}
@@ -115,7 +115,7 @@ func (c *Child) oldWorkHasStopped() bool {
 func (c *Child) agentsHaveStayed() bool {
 	s := c.state
 	agents := cmp.Or(int(s.Agents), len(c.cluster.Agents))
-	return s.Machines != 0 && c.fleet.Whereabouts(agents, s.Lingering) == s.Machines && !c.fleet.ReplacedAfter(agents)
+	return s.Machines != 0 && c.fleet.Machines(agents, s.Lingering) == s.Machines && !c.fleet.ReplacedAfter(agents)
 }
 
 // takeOldStarts passes their reports on to their jobs, but for array tasks that have yet to be made.
