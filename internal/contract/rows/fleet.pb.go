@@ -1493,6 +1493,8 @@ type WatchdogReport struct {
 	// need no room on the disk. One has its latest report, and the other what its agent could not save.
 	Latest int32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	Inbox  int32 `protobuf:"varint,5,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// Vitals is a third, with its last sign of life and its agent's sighting of the script.
+	Vitals int32 `protobuf:"varint,8,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	// Calling says that the script has exited, and that its other nodes have yet to answer.
 	Calling bool `protobuf:"varint,6,opt,name=calling,proto3" json:"calling,omitempty"`
 	// Script is the id of the script's process, once it has started.
@@ -1562,6 +1564,13 @@ func (x *WatchdogReport) GetLatest() int32 {
 func (x *WatchdogReport) GetInbox() int32 {
 	if x != nil {
 		return x.Inbox
+	}
+	return 0
+}
+
+func (x *WatchdogReport) GetVitals() int32 {
+	if x != nil {
+		return x.Vitals
 	}
 	return 0
 }
@@ -2023,13 +2032,14 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06cgroup\x18\n" +
 	" \x01(\tR\x06cgroup\x12\x10\n" +
 	"\x03tag\x18\v \x01(\x06R\x03tag\x12\"\n" +
-	"\fsurroundings\x18\f \x01(\tR\fsurroundings\"\xcd\x01\n" +
+	"\fsurroundings\x18\f \x01(\tR\fsurroundings\"\xe5\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
 	"\tpid_start\x18\x03 \x01(\x04R\bpidStart\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
-	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
+	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x16\n" +
+	"\x06vitals\x18\b \x01(\x05R\x06vitals\x12\x18\n" +
 	"\acalling\x18\x06 \x01(\bR\acalling\x12\x16\n" +
 	"\x06script\x18\a \x01(\x05R\x06script\"<\n" +
 	"\fFleetVacancy\x12\x12\n" +

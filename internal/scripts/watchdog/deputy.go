@@ -34,14 +34,14 @@ func (w *handle) freezeInItsStead() {
 }
 
 func (w *handle) hasStalled() bool {
-	sign := w.folder.lastHeartbeat()
+	sign := w.lastSign()
 	return sign != 0 && Now().Sub(sign) > heartbeatEvery
 }
 
 // passedShortFence errs on the late side. A watchdog that did not find the fence passed too would never thaw the script.
 func (w *handle) passedShortFence(asked agent.ShortGrant) bool {
 	terms := w.spec.Order.GetShortFence()
-	if terms == nil || Now() < max(asked.Renewed, asked.Vouched, w.folder.lastHeartbeat().Add(heartbeatEvery)+core.Time(terms.Span)) {
+	if terms == nil || Now() < max(asked.Renewed, asked.Vouched, w.lastSign().Add(heartbeatEvery)+core.Time(terms.Span)) {
 		return false
 	}
 	return agent.IsOn(max(terms.Turn, w.read().GetState().GetTurn()))

@@ -38,6 +38,8 @@ type handle struct {
 	posted *wire.ShareState
 	sign   core.Time
 
+	ownVitals atomic.Pointer[os.File]
+
 	reading sync.Mutex
 	heard   *rows.WatchdogReport // the last that was read from the watchdog's memory
 
@@ -231,6 +233,7 @@ func (w *handle) died() bool {
 func (w *handle) conclude() {
 	close(w.ended)
 	defer close(w.concluded)
+	defer func() { w.ownVitals.Load().Close() }()
 	if w.scripts.isClosed() {
 		return
 	}
@@ -238,13 +241,13 @@ func (w *handle) conclude() {
 	state := report.State
 	w.callRollFor(report)
 	if state.Phase != wire.ShareState_PHASE_ENDED {
-		died := cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery))
+		died := cmp.Or(w.lastSign(), Now().Add(-heartbeatEvery))
 		killOrphans(w.folder, w.spec, report)
 		endLogins(w.spec.Order, report.PidStart, func() bool { return false })
 		state.Unfit = w.scripts.doubtEmpty(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
-			watch.SetEnd(state, w.folder.diedAt())
+			watch.SetEnd(state, w.diedAt())
 		} else {
 			died = core.Time(state.Ended)
 		}

@@ -14,7 +14,8 @@ import (
 )
 
 // A watchdog that is killed, or dies with its machine, records no end. So it keeps writing the
-// time in a file, and its script is charged until the last that was written.
+// time in a file, and its script is charged until the last that was written. A disk may fill or hang under
+// a watchdog that is well, so its agent goes by another copy of that time, in memory.
 const (
 	heartbeatFile = "pulse"
 	// heartbeatEvery is the longest between two, with time to spare. A watchdog beats after each nap.
@@ -42,9 +43,24 @@ func (f folder) lastHeartbeat() core.Time {
 	return core.Time(binary.NativeEndian.Uint64(data))
 }
 
+// showLife keeps the watchdog's sign of life in its memory fresh, until it exits.
+func (m *memory) showLife() {
+	for ; ; time.Sleep(longestNap) {
+		m.vitals.set(lastAlive, Now())
+	}
+}
+
+// lastSign returns when the watchdog was last alive, or zero if that is not known.
+func (w *handle) lastSign() core.Time {
+	if sign := w.vitals().get(lastAlive); sign != 0 {
+		return sign
+	}
+	return w.folder.lastHeartbeat()
+}
+
 // diedAt returns when a watchdog of this boot died. Unless its heartbeat has long stopped, that is now.
-func (f folder) diedAt() core.Time {
-	if last := f.lastHeartbeat(); last != 0 && Now().Sub(last) > heartbeatEvery+2*longestNap {
+func (w *handle) diedAt() core.Time {
+	if last := w.lastSign(); last != 0 && Now().Sub(last) > heartbeatEvery+2*longestNap {
 		return last
 	}
 	return Now()
@@ -52,7 +68,7 @@ func (f folder) diedAt() core.Time {
 
 // noteLife takes in a watchdog's heartbeat, and its state unless that is nil. It returns how soon to look again.
 func (w *handle) noteLife(state *wire.ShareState) time.Duration {
-	sign, s := w.folder.lastHeartbeat(), w.scripts
+	sign, s := w.lastSign(), w.scripts
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.spec.Boot == s.boot {

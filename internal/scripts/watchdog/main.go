@@ -94,8 +94,13 @@ func Main(args []string) error {
 		go listUntagged(f, spec)
 	}
 	w.run()
-	removeScratch(spec)
-	err = w.leaveReceipt()
-	<-w.recorder.done
+	tidied := make(chan struct{})
+	go func() {
+		removeScratch(spec)
+		<-w.recorder.done
+		close(tidied)
+	}()
+	err = w.leaveReceipt(tidied)
+	<-tidied
 	return err
 }

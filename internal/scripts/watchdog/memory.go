@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,17 +16,19 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
-// A memory is two files of a watchdog that are on no disk, and that its agent opens through /proc.
+// A memory is three files of a watchdog that are on no disk, and that its agent opens through /proc.
 // So a full or stalled disk holds up no word between them. The folder is for when the watchdog is gone.
 type memory struct {
 	// wish is the wire.Wish of the latest report, for other goroutines.
 	wish atomic.Int32
 	// latest is replaced whole with each report, and the agent adds orders to inbox.
 	latest, inbox *os.File
+	vitals        vitals
 }
 
 func inMemory() (*os.File, error) {
@@ -37,7 +40,41 @@ func (m *memory) open() (err error) {
 	if m.latest, err = inMemory(); err == nil {
 		m.inbox, err = inMemory()
 	}
+	if err == nil {
+		m.vitals.file, err = inMemory()
+	}
 	return err
+}
+
+// A vitals has a few times, each at a place of its own. One without a file has none.
+type vitals struct{ file *os.File }
+
+// The watchdog writes the first, and its agent the others.
+const (
+	lastAlive = iota * 8
+	scriptSeenRunning
+	scriptSeenEnded
+)
+
+func (v vitals) set(place int64, t core.Time) {
+	_, _ = v.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(t)), place) // It fails only if there is no file.
+}
+
+func (v vitals) get(place int64) core.Time {
+	var data [8]byte
+	_, _ = v.file.ReadAt(data[:], place) // One that was never set is zero.
+	return core.Time(binary.NativeEndian.Uint64(data[:]))
+}
+
+// vitals returns the watchdog's, which outlast it once they have been opened.
+func (w *handle) vitals() vitals {
+	if w.ownVitals.Load() == nil {
+		report := w.read()
+		if file, err := openMemoryOf(report, report.Vitals, os.O_RDWR); err == nil && !w.ownVitals.CompareAndSwap(nil, file) {
+			file.Close()
+		}
+	}
+	return vitals{w.ownVitals.Load()}
 }
 
 // show makes a report the latest. If it cannot, there is none, and the agent goes by the folder.

@@ -65,8 +65,9 @@ func TestAPausedWatchdogIsSaidToHaveStalled(t *testing.T) {
 	r.send(syscall.SIGSTOP, watchdog)
 	defer r.send(syscall.SIGCONT, watchdog)
 	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
-	r.await(func(s *wire.ShareState) bool { return s.Stalled == int64(f.lastHeartbeat()) })
-	if took := Now().Sub(f.lastHeartbeat()); took > agent.StallTold+time.Second {
+	last := r.scripts.handles[r.order.Share].lastSign
+	r.await(func(s *wire.ShareState) bool { return s.Stalled == int64(last()) })
+	if took := Now().Sub(last()); took > agent.StallTold+time.Second {
 		t.Errorf("the stall went untold for %v", took)
 	}
 	r.scripts.Close()

@@ -40,28 +40,29 @@ const (
 	longestReceipt = 16 << 10
 )
 
-// leaveReceipt follows the end, whose record a full disk may hold up. The agent removes that once a scheduler has saved it.
-func (w *watchdog) leaveReceipt() error {
+// leaveReceipt follows the end, and does not wait for the machine's own disk, which may be full, hung or dead. Tidied is
+// closed once the end is on that disk. The agent removes that record once a scheduler has saved the end.
+func (w *watchdog) leaveReceipt(tidied <-chan struct{}) error {
 	receipt := w.rules.Receipt()
 	if receipt == nil {
 		return nil
 	}
 	due := core.Time(w.state.Ended).Add(watch.ReceiptAfter)
 	select {
-	case <-w.recorder.done:
+	case <-tidied:
 		_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
 	case <-time.After(watch.ReceiptAfter):
 	}
-	for Now() < due && w.folder.has(specFile) {
+	for Now() < due && !w.folder.isForgotten() {
 		time.Sleep(killRetry)
 	}
-	if !w.folder.has(specFile) {
+	if w.folder.isForgotten() {
 		return nil
 	}
 	w.earlyReceipt.Wait()
 	receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
 	w.folder.awaitClerk(Now().Add(clerkPatience)) // An earlier receipt says less, and must not replace this one.
-	if w.folder.write(receiptFile, receipt, false) != nil {
+	if !w.copyReceipt(receipt) {
 		return w.leaveUncopied(receipt)
 	}
 	return w.leaveCopy()
@@ -71,10 +72,30 @@ func (w *watchdog) leaveReceipt() error {
 func (w *watchdog) LeaveReceipt(receipt *wire.Receipt) {
 	w.earlyReceipt.Go(func() {
 		receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
-		if w.folder.write(receiptFile, receipt, false) == nil {
+		if w.copyReceipt(receipt) {
 			_ = w.leaveCopy()
+		} else {
+			_ = w.sendUncopied(receipt)
 		}
 	})
+}
+
+// copyReceipt reports whether the watchdog's folder has soon taken a copy.
+func (w *watchdog) copyReceipt(receipt *wire.Receipt) bool {
+	copied := make(chan bool, 1)
+	go func() { copied <- w.folder.write(receiptFile, receipt, false) == nil }()
+	select {
+	case ok := <-copied:
+		return ok
+	case <-time.After(longestNap):
+		return false
+	}
+}
+
+// isForgotten is false if the disk cannot say.
+func (f folder) isForgotten() bool {
+	_, err := os.Lstat(f.path(specFile))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // leaveCopy has a clerk leave the receipt that is in the watchdog's folder.
@@ -90,19 +111,23 @@ func (w *watchdog) leaveCopy() error {
 	return w.sendClerk(input)
 }
 
-// leaveUncopied is for a full disk. The agent knows of no receipt until there is room for the copy, so the watchdog may have to remove it.
-func (w *watchdog) leaveUncopied(receipt *wire.Receipt) error {
+func (w *watchdog) sendUncopied(receipt *wire.Receipt) error {
 	data, dataErr := proto.Marshal(receipt)
 	input, inputErr := inMemory()
 	_, err := input.WriteAt(data, 0)
 	if err = cmp.Or(dataErr, inputErr, err); err != nil {
 		return err
 	}
-	if err := w.sendClerk(input); err != nil {
+	return w.sendClerk(input)
+}
+
+// leaveUncopied is for a disk that takes no copy. The agent knows of no receipt until there is one, so the watchdog may have to remove it.
+func (w *watchdog) leaveUncopied(receipt *wire.Receipt) error {
+	if err := w.sendUncopied(receipt); err != nil {
 		return err
 	}
 	<-w.recorder.done
-	if err := w.folder.write(receiptFile, receipt, false); w.folder.has(specFile) {
+	if err := w.folder.write(receiptFile, receipt, false); !w.folder.isForgotten() {
 		return err
 	}
 	return askClerk(removeWord, receipt, &wire.ShareState{})
@@ -110,8 +135,8 @@ func (w *watchdog) leaveUncopied(receipt *wire.Receipt) error {
 
 // sendClerk has one leave a receipt.
 func (w *watchdog) sendClerk(input io.Reader) error {
-	record, err := os.Open(w.folder.path(specFile))
-	if err != nil {
+	record, err := os.Open(w.folder.path(specFile)) // The clerk can do without one that cannot be read.
+	if errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if stop := (&wire.ShareState{}); w.folder.read(stoppedFile, stop) == nil && stop.Downed {

@@ -111,6 +111,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	w.state = w.rules.State()
 	w.report = &rows.WatchdogReport{
 		State: w.state, Pid: int32(self.pid), PidStart: self.start, Latest: int32(w.memory.latest.Fd()), Inbox: int32(w.memory.inbox.Fd()),
+		Vitals: int32(w.memory.vitals.file.Fd()),
 	}
 	// Nothing starts until the agent could find what is left of it.
 	return w.recorder.save(w.report)
@@ -121,6 +122,7 @@ func (w *watchdog) run() {
 	told, w.wasTold = notifyShutdown(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
 	w.shield.stops = make(chan tracedStop, mostStrayStops)
 	abandoned := make(chan struct{}, 1)
+	go w.memory.showLife()
 	go w.recorder.run(func() { nudge(abandoned) })
 	for due := w.rules.Advance(); !w.rules.Ended(); due = w.rules.Advance() {
 		select {
