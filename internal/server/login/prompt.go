@@ -27,6 +27,9 @@ func ExitIfAskpass() {
 	if len(os.Args) != 2 || os.Args[0] != os.Getenv("SSH_ASKPASS") || !strings.HasPrefix(os.Args[0], "/proc/") {
 		return
 	}
+	if strings.HasPrefix(os.Args[1], "Enter passphrase for key") {
+		os.Exit(1) // That sends nothing, and ssh goes on to the next key.
+	}
 	// A notice, such as to touch a key, needs no answer.
 	if first, err := unix.Getsid(0); err == nil && os.Getenv("SSH_ASKPASS_PROMPT") != "none" {
 		// The standard error of a jump host's ssh may lead nowhere.

@@ -41,6 +41,12 @@ func TestNoSSHGoesOnAfterAPrompt(t *testing.T) {
 	}
 }
 
+func TestSSHGoesOnPastAKeyThatIsLocked(t *testing.T) {
+	if got := failureThrough(t, `"$SSH_ASKPASS" "Enter passphrase for key 'id_ecdsa': " || echo next key >&2; exit 255`, site.Slurm{}); !strings.HasSuffix(got, "next key") {
+		t.Errorf("it failed with %q", got)
+	}
+}
+
 func TestALoginNodeRunsOnlyTheBridgesOwnProgram(t *testing.T) {
 	digest, err := ownDigest()
 	check(t, err)
