@@ -18,7 +18,8 @@ import (
 // untidyProfile takes longer than a start allows, and sets all that a plain sbatch would pass on.
 const untidyProfile = `echo Loading modules.; sleep 6
 export PATH=$HOME/bin:$PATH TMPDIR=$HOME SBATCH_ACCOUNT=ocean PROJECT=profile SQUEUE_STATES=PD SLURM_LABELIO=1
-umask 027; ulimit -S -s 4321
+umask 027; ulimit -S -s 4321; [ ! -e .profile ] || export MODEL=v2
+[ -z "$TUTTI_RUN" ] || export HELPER=$(setsid sh -c 'sleep 600 >/dev/null 2>&1 & echo $!')
 `
 
 // untidyCommands are wrappers, each of which prints a banner. That of sbatch wants a variable of the profile's, and squeue
@@ -57,14 +58,14 @@ func TestBridgeRunsAWorkflowAtAnUntidyCentre(t *testing.T) {
 	}
 	s := n.untidyCentre()
 	const script = `echo $(date +%s.%N) $TUTTI_START >> runs
-echo $SLURM_JOB_ACCOUNT $TMPDIR $PROJECT $(umask) $(ulimit -s) > setting
+echo $SLURM_JOB_ACCOUNT $TMPDIR $PROJECT $(umask) $(ulimit -s) $MODEL > setting; echo $HELPER > helper
 while [ ! -e enough ]; do sleep 0.1; done`
 	spec := s.spec(2, 10*time.Minute, script, script)
 	for _, piece := range spec.Pieces {
 		piece.Script.Dir, piece.Script.Env = "$HOME/$SLASH", []string{"PROJECT=named", "SLASH=/"}
 	}
 	id := s.submit(spec).Id
-	if got, want := s.atHome(ash, "setting"), "ocean /home/games named 0027 4321"; got != want {
+	if got, want := s.atHome(ash, "setting"), "ocean /home/games named 0027 4321 v2"; got != want {
 		t.Errorf("the script has %q, want %q", got, want)
 	}
 	var began, agreed float64
@@ -84,6 +85,10 @@ while [ ! -e enough ]; do sleep 0.1; done`
 	s.touchAtHome(birch, "enough")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.finish(other, tuttiv1.State_STATE_COMPLETED)
+	s.eventually("the end of what its profile started", func() bool {
+		env, _ := os.ReadFile("/proc/" + s.atHome(ash, "helper") + "/environ") // It should be gone.
+		return !strings.Contains(string(env), "MODEL=v2")
+	})
 	if runs := s.atHome(ash, "runs") + s.atHome(birch, "runs"); strings.Contains(runs, "\n") {
 		t.Errorf("it ran at %q", runs)
 	}

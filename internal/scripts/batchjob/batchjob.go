@@ -24,10 +24,11 @@ const Word = "pilot"
 
 // The roles that follow it. Each takes the folder in which the pilot keeps its script's record.
 const (
-	flyWord   = "run"
-	guardWord = "guard"
-	cleanWord = "clean"
-	stageWord = "stage"
+	flyWord     = "run"
+	guardWord   = "guard"
+	cleanWord   = "clean"
+	stageWord   = "stage"
+	profileWord = "profile"
 	// leftoversWord follows a guard's death.
 	leftoversWord = "leftovers"
 	// passWord is followed by the name or number of a signal, as in pass-USR1.
@@ -82,6 +83,8 @@ func Main(args []string) (int, error) {
 			return 0, nil
 		case stageWord:
 			return 0, stage(dir)
+		case profileWord:
+			return 0, keepProfile(dir)
 		case cleanWord:
 			return 0, clean(dir)
 		}

@@ -28,7 +28,9 @@ type flight struct {
 	scripts  *guardedScripts // nil if the piece has no script
 	// profile is the owner's, once that has been run.
 	profile *watchdog.Profile
-	dir     string
+	// profileKeeper is the input of keepProfile, which stays open.
+	profileKeeper io.Closer
+	dir           string
 	// shell is the process of the batch script.
 	shell int
 	// deafUntil is when a SIGTERM next counts. One can come twice, from Slurm and from the batch script.

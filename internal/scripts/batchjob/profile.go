@@ -1,11 +1,21 @@
 package batchjob
 
 import (
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -17,12 +27,52 @@ const profilePatience = 100 * time.Second
 func (f *flight) takeProfile() {
 	late := time.AfterFunc(profilePatience, func() {
 		f.post(func() {
-			f.pilot.Fail(fmt.Sprintf("its owner's login profile took over %.0f s", profilePatience.Seconds()))
+			f.pilot.Fail(fmt.Sprintf("looking its owner up and running their login profile took over %.0f s", profilePatience.Seconds()))
 		})
 	})
-	profile := watchdog.OwnProfile()
-	late.Stop()
-	f.post(func() { f.profile = profile })
+	defer late.Stop()
+	keeper, profile := step.Self(Word, profileWord, f.dir), &watchdog.Profile{}
+	keeper.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, noInput := keeper.StdinPipe()
+	output, noOutput := keeper.StdoutPipe()
+	err := errors.Join(noInput, noOutput)
+	if err == nil {
+		err = keeper.Start()
+	}
+	if err == nil {
+		err = gob.NewDecoder(output).Decode(profile)
+	}
+	f.post(func() {
+		if err != nil {
+			f.pilot.Fail("it could not run its owner's login profile: " + err.Error())
+		} else {
+			f.profile, f.profileKeeper = profile, input
+		}
+	})
+}
+
+// keepProfile is a process that prints the profile, and ends whatever that has started once its input ends, as it does with
+// the pilot. An ssh-agent leaves its parent and hides its variables, so only an ancestor can find it.
+func keepProfile(dir string) error {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	go func() {
+		profile := watchdog.OwnProfile(filepath.Base(dir))
+		for ; profile == nil; profile = watchdog.OwnProfile(filepath.Base(dir)) {
+			time.Sleep(time.Second) // The node's directory service may be away.
+		}
+		_ = gob.NewEncoder(os.Stdout).Encode(profile) // Only a pilot that has gone does not read it.
+	}()
+	_, err := io.Copy(io.Discard, os.Stdin)
+	for found := true; found; time.Sleep(guardNap / 10) {
+		found = false
+		for _, p := range ownProcesses() {
+			found = p.PPID == os.Getpid() && syscall.Kill(p.PID, syscall.SIGKILL) == nil || found
+		}
+	}
+	return err
 }
 
 // giveProfile has an order use that, if there is one. Under a plain account a guest also gets what that account's own sbatch would

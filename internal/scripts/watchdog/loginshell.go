@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,13 +28,18 @@ type Profile struct {
 	Process *jobenv.Process
 }
 
-// OwnProfile runs that of this process's account. If that gives nothing, a script's launch tries again, and says why.
-func OwnProfile() *Profile {
+// OwnProfile runs that of this process's account, in its home and with a mark. It returns nil if the account cannot be looked up.
+// If the shell gives nothing, a script's launch tries again, and says why.
+func OwnProfile(mark string) *Profile {
 	owner, err := findOwner(AccountName(strconv.Itoa(os.Geteuid())))
 	if err != nil {
-		return &Profile{}
+		return nil
 	}
-	profile, _ := runProfile(&rows.WatchdogSpec{Scratch: rand.Text()}, owner)
+	home := owner.HomeDir
+	if unix.Access(home, unix.X_OK) != nil {
+		home = ""
+	}
+	profile, _ := runProfile(&rows.WatchdogSpec{Scratch: mark}, owner, home)
 	return profile
 }
 
@@ -53,14 +57,14 @@ func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	if env := LoginEnvOf(spec.Order); env != nil {
 		return env
 	}
-	profile, err := runProfile(spec, owner)
+	profile, err := runProfile(spec, owner, "")
 	if err != nil {
 		warn(err)
 	}
 	return profile.Env
 }
 
-func runProfile(spec *rows.WatchdogSpec, owner *user.User) (*Profile, error) {
+func runProfile(spec *rows.WatchdogSpec, owner *user.User, dir string) (*Profile, error) {
 	shell := "/bin/sh"
 	if fields := passwdEntry(owner.Username); fields != nil {
 		shell = cmp.Or(strings.TrimSpace(fields[6]), shell)
@@ -68,7 +72,7 @@ func runProfile(spec *rows.WatchdogSpec, owner *user.User) (*Profile, error) {
 	// A profile may print anything before the mark. The dash makes a login shell of any kind.
 	cmd := &exec.Cmd{
 		Path: shell, Args: []string{"-" + filepath.Base(shell), "-c", "/bin/echo $" + step.MarkName + "; /usr/bin/env -0; /bin/cat /proc/self/status /proc/self/limits"},
-		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(spec)),
+		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(spec)), Dir: dir,
 		// A profile may leave a daemon with the pipe open.
 		WaitDelay: 100 * time.Millisecond,
 	}
