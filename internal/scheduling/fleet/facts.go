@@ -46,7 +46,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
 		row.Unreached, row.ExitIgnored = row.Unreached || state.Unreached, state.ExitIgnored
-		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && zeroInGrace(state)
+		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && jobspec.ZeroInGrace(state)
 	}
 	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {
 		status := f.revise(r)
@@ -75,12 +75,6 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		row.Own, row.OwnRan = end, s.started
 	}
 	f.save(r)
-}
-
-// zeroInGrace reports whether a script that was told to stop for another run exited with 0. It may have finished, or only saved.
-func zeroInGrace(state *wire.ShareState) bool {
-	told := state.Outcome == wire.Outcome_OUTCOME_PREEMPTED || state.Outcome == wire.Outcome_OUTCOME_REQUEUED && state.Killed
-	return told && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
 }
 
 // saysMore reports whether one share's own end should stand for its run's, in place of another.
