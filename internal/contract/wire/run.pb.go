@@ -272,7 +272,7 @@ type Task struct {
 	FarNodes int32 `protobuf:"varint,746,opt,name=far_nodes,json=farNodes,proto3" json:"far_nodes,omitempty"`
 	// Longest is the longest limit of any of its pieces, with its grace, if it spans sites.
 	Longest int64 `protobuf:"varint,5400,opt,name=longest,proto3" json:"longest,omitempty"`
-	// Feeds says that it spans sites, and that a service may be stopped for its end.
+	// Feeds says that it spans sites, and that it needs another piece or has a service beside it, which may be stopped for its end.
 	Feeds bool `protobuf:"varint,6100,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// Booked marks a booking, which may not ask for its own requeue.
 	Booked        bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
@@ -1532,8 +1532,10 @@ type Changes struct {
 	// WaitsAgain says that a script which needs others has been started again, and has yet to be told to begin.
 	WaitsAgain bool `protobuf:"varint,8,opt,name=waits_again,json=waitsAgain,proto3" json:"waits_again,omitempty"`
 	// The latest such wait lasted from waited_from until waited_until, which is zero while it goes on.
-	WaitedFrom    int64 `protobuf:"varint,9,opt,name=waited_from,json=waitedFrom,proto3" json:"waited_from,omitempty"`
-	WaitedUntil   int64 `protobuf:"varint,10,opt,name=waited_until,json=waitedUntil,proto3" json:"waited_until,omitempty"`
+	WaitedFrom  int64 `protobuf:"varint,9,opt,name=waited_from,json=waitedFrom,proto3" json:"waited_from,omitempty"`
+	WaitedUntil int64 `protobuf:"varint,10,opt,name=waited_until,json=waitedUntil,proto3" json:"waited_until,omitempty"`
+	// Restarted says that its script has been started again.
+	Restarted     bool `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1636,6 +1638,13 @@ func (x *Changes) GetWaitedUntil() int64 {
 		return x.WaitedUntil
 	}
 	return 0
+}
+
+func (x *Changes) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
 }
 
 // Streak is one signal, sent so many times in a row.
@@ -1836,7 +1845,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
-	"\aawaited\x18\x03 \x01(\bR\aawaited\"\xc4\x02\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited\"\xe2\x02\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12'\n" +
 	"\x06latest\x18\x02 \x03(\v2\x0f.tutti.v1.EventR\x06latest\x12\x1f\n" +
@@ -1852,7 +1861,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\vwaited_from\x18\t \x01(\x03R\n" +
 	"waitedFrom\x12!\n" +
 	"\fwaited_until\x18\n" +
-	" \x01(\x03R\vwaitedUntil*\xf3\x01\n" +
+	" \x01(\x03R\vwaitedUntil\x12\x1c\n" +
+	"\trestarted\x18\v \x01(\bR\trestarted*\xf3\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +

@@ -136,7 +136,7 @@ func (f *Fleet) noteJoined(s *share) {
 	}
 	if s.row.Lead && !s.hasLeft() {
 		r.row.RestartBy = 0
-		f.tellOf(r, now, "started its script again, on "+f.hostList(s.row.Nodes[:1]))
+		f.tellOf(r, now, "started its script again, on "+f.hostList(s.row.Nodes[:1])).Restarted = true
 	}
 	f.announceSoon(r)
 }

@@ -68,8 +68,7 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 		return
 	}
 	task.StopOrder, task.IgnoreExit = StopOrderOf(spec.Pieces).depth(task.Piece), piece.ServiceExit == tuttiv1.ServiceExit_SERVICE_EXIT_IGNORE
-	task.Feeds = task.Abroad && (!task.Service || task.Waits) &&
-		slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other != piece && other.Service })
+	task.Feeds = task.Abroad && (task.Waits || slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other != piece && other.Service }))
 	named := slices.ContainsFunc(spec.Pieces, func(other *tuttiv1.Piece) bool { return other.Name != "" })
 	for i, other := range spec.Pieces {
 		if named {

@@ -23,12 +23,12 @@ func owesBytes(run *wire.RunStatus) bool {
 }
 
 // delivers marks a piece that keeps its nodes for such bytes.
-func delivers(run *wire.RunStatus) bool { return owesBytes(run) && !hasEnded(run) }
+func delivers(run *wire.RunStatus) bool { return owesBytes(run) && !run.Released && !hasEnded(run) }
 
-// readersOf returns the pieces that may lack a run's last bytes.
+// readersOf returns the pieces that may lack a run's last bytes. Only services outlast a service that was stopped.
 func (w *workflow) readersOf(run *wire.RunStatus) (readers []int) {
 	for piece := range w.spec.Pieces {
-		if owesBytes(run) && slices.Contains(run.Undelivered, int32(piece)) {
+		if owesBytes(run) && slices.Contains(run.Undelivered, int32(piece)) && (!run.Released || w.spec.Pieces[piece].Service) {
 			readers = append(readers, piece)
 		}
 	}
@@ -45,7 +45,7 @@ func (r *runner) letSendersLeave(w *workflow, runs []*wire.RunStatus) {
 		cues := &wire.Cues{Job: w.id, Attempt: w.row.Attempt}
 		for _, piece := range pt.pieces {
 			switch run := runs[piece]; {
-			case run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED || run.Released || hasEnded(run):
+			case run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED || run.Released && !owesBytes(run) || hasEnded(run):
 			case w.isCancelled(piece) || !slices.ContainsFunc(w.readersOf(run), mayRead) && r.hasAwaitedReceipts(w, pt, piece):
 				cues.Leave = append(cues.Leave, int32(piece))
 			}
@@ -81,7 +81,11 @@ func (w *workflow) weighLastBytes(runs []*wire.RunStatus, reason string) (tuttiv
 		if readers != nil {
 			reasons = append(reasons, fmt.Sprintf("the last bytes of %s may not have reached piece %s", jobspec.PieceLabel(w.spec.Pieces, piece), w.list(readers)))
 		}
-		if !wasCancelled(run) && slices.ContainsFunc(readers, func(reader int) bool { return !mayDoWithout(runs[reader]) }) {
+		// Services that do not need each other are stopped together, so neither could count on being read.
+		missed := func(reader int) bool {
+			return !mayDoWithout(runs[reader]) && (!run.Released || slices.Contains(jobspec.Needs(w.spec.Pieces, piece), reader))
+		}
+		if !wasCancelled(run) && slices.ContainsFunc(readers, missed) {
 			state = tuttiv1.State_STATE_FAILED
 		}
 	}
@@ -93,5 +97,5 @@ func (w *workflow) weighLastBytes(runs []*wire.RunStatus, reason string) (tuttiv
 
 // mayDoWithout marks a reader that has judged its own work by exiting, or whose owner has accepted a loss of its state.
 func mayDoWithout(reader *wire.RunStatus) bool {
-	return exited(reader) && !reader.Released || wasCancelled(reader) || reader.GetChanges().GetCount() > 0
+	return exited(reader) && !reader.Released || wasCancelled(reader) || reader.GetChanges().GetRestarted()
 }

@@ -12,8 +12,8 @@ import (
 )
 
 func TestAWorkflowSaysThatLastBytesMayBeMissing(t *testing.T) {
-	restarted := released(stopped(b, completed, 112, 0))
-	restarted.Pieces[0].Changes = &wire.Changes{Count: 1}
+	restarted, narrowed := released(stopped(b, completed, 112, 0)), released(stopped(b, completed, 112, 0))
+	restarted.Pieces[0].Changes, narrowed.Pieces[0].Changes = &wire.Changes{Count: 1, Restarted: true}, &wire.Changes{Count: 1}
 	for name, c := range map[string]struct {
 		reader *wire.Report
 		want   tuttiv1.State
@@ -21,6 +21,7 @@ func TestAWorkflowSaysThatLastBytesMayBeMissing(t *testing.T) {
 		"was stopped":       {released(stopped(b, completed, 112, 0)), tuttiv1.State_STATE_FAILED},
 		"reached its limit": {stopped(b, timedOut, 112, 0), tuttiv1.State_STATE_FAILED},
 		"was lost":          {stopped(b, wire.Outcome_OUTCOME_NODE_FAILURE, 112, 0), tuttiv1.State_STATE_FAILED},
+		"outlived a node":   {narrowed, tuttiv1.State_STATE_FAILED},
 		"had restarted":     {restarted, tuttiv1.State_STATE_COMPLETED},
 		"exited":            {stopped(b, completed, 112, 0), tuttiv1.State_STATE_COMPLETED},
 	} {

@@ -55,10 +55,8 @@ func (f folder) create(spec *rows.WatchdogSpec) error {
 			return &os.PathError{Op: "mkfifo", Path: f.path(name), Err: err}
 		}
 	}
-	if farPieces(spec.Order) != nil {
-		if err := f.mark(uncountedFile); err != nil {
-			return err
-		}
+	if err := (debtRecord{f}).create(farPieces(spec.Order)); err != nil {
+		return err
 	}
 	// The launch waits for each flush, and only the spec's own need an order.
 	listed := make(chan error, 1)

@@ -40,14 +40,14 @@ func (s *Scripts) tellTunnels(news []*wire.ShareState) []*wire.ShareState {
 	return news
 }
 
-// withUndelivered adds that to the state of a script that has completed by itself. It also reports whether any script's bytes may yet arrive.
+// withUndelivered adds that to the state of a script that has completed, if its end waits for that. It also reports whether any script's bytes may yet arrive.
 func (w *handle) withUndelivered(state *wire.ShareState) (_ *wire.ShareState, pending bool) {
 	if state.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED && state.Exit == nil {
 		return state, true
 	}
 	state = proto.CloneOf(state)
 	state.Undelivered, pending = w.undelivered()
-	if state.Killed || state.Outcome != wire.Outcome_OUTCOME_COMPLETED && state.Exit.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+	if state.Killed && !w.spec.Order.Task.Feeds || state.Outcome != wire.Outcome_OUTCOME_COMPLETED && state.Exit.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
 		state.Undelivered = nil
 	}
 	return state, pending
@@ -64,9 +64,6 @@ func (s *Scripts) awaitLastBytes(w *handle, end *wire.ShareState, timeIsUp func(
 	go func() {
 		for told, nap, over := end, time.Millisecond, false; !s.isClosed(); nap = min(2*nap, longestNap) {
 			state, pending := w.withUndelivered(end)
-			if over && pending && !w.folder.has(uncountedFile) && !w.folder.has(countedFile) {
-				state.Undelivered = nil // A porter of format 7 tells of a delivery only by its exit.
-			}
 			if over || !pending || timeIsUp() {
 				s.postEnd(w, state)
 				return

@@ -60,7 +60,7 @@ func (w *watchdog) leaveReceipt(tidied <-chan struct{}) error {
 		return nil
 	}
 	w.earlyReceipt.Wait()
-	receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
+	receipt.Exit.Undelivered = debtRecord{w.folder}.marked(farPieces(w.order))
 	w.folder.awaitClerk(Now().Add(clerkPatience)) // An earlier receipt says less, and must not replace this one.
 	if !w.copyReceipt(receipt) {
 		return w.leaveUncopied(receipt)
@@ -71,7 +71,7 @@ func (w *watchdog) leaveReceipt(tidied <-chan struct{}) error {
 // LeaveReceipt implements watch.Kernel. If it fails, the one that follows the end still may not.
 func (w *watchdog) LeaveReceipt(receipt *wire.Receipt) {
 	w.earlyReceipt.Go(func() {
-		receipt.Exit.Undelivered = debtRecord{w.folder}.marked()
+		receipt.Exit.Undelivered = debtRecord{w.folder}.marked(farPieces(w.order))
 		if w.copyReceipt(receipt) {
 			_ = w.leaveCopy()
 		} else {

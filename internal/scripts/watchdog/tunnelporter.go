@@ -77,7 +77,7 @@ func (p *tunnelPorter) keep(ports farPorts) {
 		// One that came after the script's end would know nothing of its last connections.
 		if err != nil && (ports != nil || p.load.Folder.report(p.order.Share).State.Phase != wire.ShareState_PHASE_ENDED) {
 			if ports == nil {
-				debtRecord{p.load.Folder}.writeOff()
+				debtRecord{p.load.Folder}.writeOff(farPieces(p.order))
 				_, ports = withFarPorts(p.order)
 			}
 			conn, err = p.start(ports)
