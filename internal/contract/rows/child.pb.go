@@ -594,6 +594,8 @@ type ChildJob struct {
 	// Charged is its node-seconds when it was last archived, and corrections are as in its summary.
 	Charged     *float64              `protobuf:"fixed64,112,opt,name=charged,proto3,oneof" json:"charged,omitempty"`
 	Corrections []*tuttiv1.Correction `protobuf:"bytes,113,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	// Untold is set while the event of its cancel waits for word of its start.
+	Untold bool `protobuf:"varint,5800,opt,name=untold,proto3" json:"untold,omitempty"`
 	// Preparation is set while it is pending and has nodes.
 	Preparation *Preparation `protobuf:"bytes,180,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	// Lingers marks a finished job of which a stage-in or an epilog may still be running.
@@ -793,6 +795,13 @@ func (x *ChildJob) GetCorrections() []*tuttiv1.Correction {
 		return x.Corrections
 	}
 	return nil
+}
+
+func (x *ChildJob) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
 }
 
 func (x *ChildJob) GetPreparation() *Preparation {
@@ -1580,7 +1589,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x9d\a\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xb6\a\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1606,7 +1615,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
 	"\tuncounted\x18] \x03(\rR\tuncounted\x12\x1d\n" +
 	"\acharged\x18p \x01(\x01H\x00R\acharged\x88\x01\x01\x126\n" +
-	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
+	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12\x17\n" +
+	"\x06untold\x18\xa8- \x01(\bR\x06untold\x12:\n" +
 	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparation\x12\x19\n" +
 	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1c\n" +
 	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedInB\n" +

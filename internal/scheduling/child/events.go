@@ -8,6 +8,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
@@ -29,10 +30,34 @@ func (c *Child) publish(row *rows.ChildJob, event *tuttiv1.JobEvent) {
 	c.lobby.Publish(row.Id, row.Spec, row.Ticket, event)
 }
 
-// publishStart tells of a run's start, if it has had one. Nothing follows a job's final state, even if its start is heard of later.
+// publishStart tells of a run's start, if it has had one. Nothing follows the event of a job's end.
 func (c *Child) publishStart(row *rows.ChildJob, run *wire.RunStatus) {
-	if run.Started != 0 && !jobspec.Finished(row.State) {
+	if run.Started != 0 && (row.Untold || !jobspec.Finished(row.State)) {
 		c.publish(row, &tuttiv1.JobEvent{Event: jobspec.EventStarted, Time: core.Time(run.Started).Seconds()})
+	}
+}
+
+func (c *Child) publishEnd(row *rows.ChildJob) {
+	c.publish(row, &tuttiv1.JobEvent{Event: jobspec.Word(row.State), Time: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(), Reason: row.Reason})
+}
+
+// awaitStart keeps back the event of a cancel that may have crossed the job's start, until its nodes answer or for a moment.
+func (c *Child) awaitStart(j *job) {
+	id := j.ID
+	j.row.Untold = true
+	c.after(new(timers.Timer), jobspec.StartPatience, func() {
+		if j := c.jobs.get(id); j != nil {
+			c.tellOfCancel(j)
+		}
+	})
+}
+
+// tellOfCancel ends that wait, if it goes on.
+func (c *Child) tellOfCancel(j *job) {
+	if j.row.Untold {
+		j.row.Untold = false
+		c.publishEnd(j.row)
+		c.saveJob(j)
 	}
 }
 

@@ -124,9 +124,15 @@ func (c *Child) followJob(j *job, run *fleet.Run) {
 			started = true
 			c.publishStart(j.row, run.Status)
 		}
+		if started || run.Status.Ended != 0 {
+			c.tellOfCancel(j)
+		}
 		c.keepPlace(j, run)
 		c.jobChanged(j, run.Status)
 	}}
+	if j.row.Untold {
+		c.awaitStart(j)
+	}
 	o.piece, o.priority = j.spec.Pieces[0], func() int64 { return j.Priority }
 	c.occupancy.jobs++
 	c.occupancy.occupy(o, j.limit(), core.Time(j.row.Until))
@@ -246,6 +252,7 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 			j.row.Run.NodeSeconds = new(jobspec.UsedSoFar(j.Asked(), run.Status, c.env.Now()))
 		} else {
 			j.row.Run.Started = 0 // The row has only when it was sent out. The run's end will say if it started.
+			c.awaitStart(j)
 		}
 	}
 	c.finish(j.row, state, int64(c.env.Now()), reason)
@@ -292,8 +299,8 @@ func (c *Child) record(row *rows.ChildJob) {
 	charged := row.NodeSeconds + jobspec.Used(row.Spec.Pieces[0].Nodes, row.Run)
 	if row.Charged != nil {
 		row.Corrections = jobspec.Correct(row.Corrections, c.env.Now(), c.cluster.Name, charged-*row.Charged)
-	} else {
-		c.publish(row, &tuttiv1.JobEvent{Event: jobspec.Word(row.State), Time: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(), Reason: row.Reason})
+	} else if !row.Untold {
+		c.publishEnd(row)
 	}
 	row.Charged = &charged
 	c.lobby.History.Put(row.Id, row)
