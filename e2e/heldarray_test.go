@@ -20,7 +20,9 @@ func TestAHeldArrayTakesADependency(t *testing.T) {
 		array, first := s.submit(tasks).Id, s.submit(maker).Id
 		run("after", "--to", fmt.Sprint("afterok:", first), fmt.Sprint(array))
 		run("release", fmt.Sprint(array))
-		s.stays(time.Second, "the array waits", func() bool { return must(s.client.Peek(s.ctx, array))(t).Summary.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY })
+		s.stays(time.Second, "the array waits", func() bool {
+			return must(s.client.Peek(s.ctx, array))(t).Summary.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY
+		})
 		run("release", fmt.Sprint(first))
 		s.finish(array, tuttiv1.State_STATE_COMPLETED)
 	}
