@@ -130,9 +130,23 @@ func (h *hold) runsOn(index int, n int32) bool {
 	return index < len(h.pieces) && h.pieces[index].job() != nil && slices.Contains(h.pieces[index].job().Nodes, n)
 }
 
-// replaceNodes gives a hold other nodes, or else gives it up.
+// mayYetKeepStart reports whether all that is wrong with a hold's nodes is work that may leave them in time for its pilots.
+func (h *hold) mayYetKeepStart() bool {
+	spec, r := h.row.Part, h.row.Committed.Reservation
+	a := h.view.allowance(spec)
+	s := span{h.start().Add(-leastLeadTime - a.epilog - a.prolog - stageTime(spec)), core.Time(r.Until)}
+	nodes, all := h.view.find(r.Nodes...)
+	meets := func(c occupancy) bool {
+		return !h.owns(c.label) && h.view.reservations[c.label] == nil && c.from < s.until && s.from < c.surely
+	}
+	return all && h.env.Now() < s.from && !slices.ContainsFunc(nodes, func(n int32) bool {
+		return h.view.Nodes[n].Out() || h.view.repeatsOn(n, s) || slices.ContainsFunc(h.view.occupancies[n], meets)
+	})
+}
+
+// replaceNodes gives a hold other nodes, or else gives it up once its start is lost.
 func (b *book) replaceNodes(h *hold, flaw string) {
-	if !b.moveNodes(h) {
+	if !b.moveNodes(h) && !h.mayYetKeepStart() {
 		b.giveUp(h, flaw)
 	}
 }

@@ -95,8 +95,8 @@ func (h *hold) awaitsTrim() bool {
 func (p *piece) adjustLimit(j *Job) []errand {
 	switch h := p.hold; {
 	case j.Suspended:
-	case p.endsTooSoon(j) && !h.queued() && (h.row.Phase == launched || p.gaveLimit(j)):
-		// After go this only repairs a crash of Slurm, or a suspension.
+	case !h.queued() && (p.endsTooSoon(j) && (h.row.Phase == launched || p.gaveLimit(j)) || h.row.Phase == launched && j.End > p.reservedEnd()):
+		// Slurm moves the end by the time that its nodes took to boot. After go this only repairs a crash of Slurm, or a suspension.
 		end := p.reservedEnd()
 		return []errand{{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}}
 	case p.endsTooLate(j):

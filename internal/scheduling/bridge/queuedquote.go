@@ -143,7 +143,7 @@ func (b *book) submitQueued(p *piece) errand {
 		s.MinLimit, s.Limit = min(s.MinLimit, most), min(s.Limit, most)
 	}
 	var usable, others []int32
-	classes, shunned := v.classesOf(piece), b.shunned(spec)
+	classes, shunned := v.classesBeside(spec, p.index), b.shunned(spec)
 	for n, node := range v.Nodes {
 		if slices.Contains(classes, int32(node.Class)) && !slices.Contains(shunned, int32(n)) {
 			usable = append(usable, int32(n))
@@ -165,6 +165,28 @@ func (b *book) submitQueued(p *piece) errand {
 		},
 		done: p.submitted,
 	}
+}
+
+// classesBeside returns those that one of a part's queued pilots may have. It does without any that the others could not spare, if it can.
+func (v *view) classesBeside(spec *wire.Part, index int) []int32 {
+	classes, size := v.classesOf(spec.Pieces[index]), v.least(spec.Pieces[index])
+	if len(spec.Pieces) == 1 {
+		return classes
+	}
+	others, spare := slices.Delete(v.needs(spec), index, index+1), -size
+	for _, class := range classes {
+		spare += int32(v.Classes[class].Count)
+	}
+	return slices.DeleteFunc(classes, func(class int32) bool {
+		nodes := slices.DeleteFunc(slices.Clone(v.everyNode), func(n int32) bool { return v.Nodes[n].Class != int(class) })
+		rest, always := newBoard(v.Scan, v.at), span{v.at, core.Never}
+		rest.take(nodes[:min(len(nodes), int(size))], always)
+		if int32(len(nodes)) > spare || rest.choose(others, span{v.at, v.at.Add(time.Minute)}) != nil {
+			return false
+		}
+		spare -= int32(len(nodes))
+		return true
+	})
 }
 
 // noGrowth returns the growth of a part whose pilots already have their sizes, if it has a range.

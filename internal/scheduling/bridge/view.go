@@ -58,6 +58,8 @@ type occupancy struct {
 	label string
 	// victim is the job, if an urgent part may preempt it.
 	victim *Job
+	// surely is until when it is sure to stay. The rest of its span may not come about.
+	surely core.Time
 }
 
 // A waiter is a pending job, and where it is expected to run.
@@ -84,7 +86,7 @@ func newView(s *Scan, name string, at core.Time, learned learned) *view {
 	}
 	for i := range s.Reservations {
 		r := &s.Reservations[i]
-		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label, nil})
+		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label, nil, r.Until})
 		if r.Every != 0 {
 			v.repeating = append(v.repeating, r)
 		}
@@ -132,12 +134,12 @@ func (v *view) addJob(j *Job) {
 	}
 	switch {
 	case j.State == Running && j.Label == "" && j.Preemptible != 0:
-		v.occupy(j.Nodes, occupancy{span{0, j.End}, "", j})
+		v.occupy(j.Nodes, occupancy{span{0, j.End}, "", j, j.staysUntil()})
 	case j.State == Running:
-		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label, nil})
+		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label, nil, j.staysUntil()})
 	case j.State == Completing && j.End.Add(v.longestLead()) < v.at:
 		// It is stuck, and may be for any time.
-		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label, nil})
+		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label, nil, core.Never})
 	case j.State == Completing:
 		for _, n := range j.Nodes {
 			if v.at >= j.End.Add(v.leavingTime(n)) {
@@ -153,6 +155,17 @@ func (v *view) addJob(j *Job) {
 			v.queue = append(v.queue, w)
 		}
 	}
+}
+
+// staysUntil returns the end of a running job, less what is only allowed for. A pilot keeps to its own
+// reservation whatever Slurm shows, and a suspended job may be resumed at once.
+func (j *Job) staysUntil() core.Time {
+	if j.Label != "" {
+		return 0
+	} else if j.Suspended {
+		return j.End.Add(-j.Limit)
+	}
+	return j.End
 }
 
 // completePlan says where each job is expected, as far as it can. Backfill's plan is up to a
