@@ -74,7 +74,7 @@ That is refused while the scheduler has a leader.`,
 // restoreAsNew takes the site from the backup. A site file in the folder replaces the
 // backup's, so that the new site can have other addresses.
 func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note string, err error) {
-	b.Roster.Placements = nil
+	b.NewSite, b.Roster.Placements = true, nil
 	for i := range b.Roster.Clusters {
 		b.Roster.Clusters[i].Addresses = nil
 	}

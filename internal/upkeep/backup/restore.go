@@ -47,6 +47,8 @@ type Backup struct {
 	// was is the site as it was, and nodeTimeout that site's, once Site has read it.
 	was         *site.Site
 	nodeTimeout time.Duration
+	// NewSite is set if it is restored with a new authority.
+	NewSite bool
 	// MachinesAreOff is an admin's word that none of the backup's jobs is running.
 	MachinesAreOff bool
 	// Alone says that one scheduler is restored, and the others are left as they are.
