@@ -1303,10 +1303,8 @@ func (x *ParentReservation) GetClasses() []int32 {
 type ParentSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Before is an id above all that were given out before the restore.
-	Before uint64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
-	Groups []int32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// NewSite says that the backup was restored with a new authority. Partners do not show it the old site's attempts.
-	NewSite       bool `protobuf:"varint,3,opt,name=new_site,json=newSite,proto3" json:"new_site,omitempty"`
+	Before        uint64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Groups        []int32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,13 +1351,6 @@ func (x *ParentSearch) GetGroups() []int32 {
 		return x.Groups
 	}
 	return nil
-}
-
-func (x *ParentSearch) GetNewSite() bool {
-	if x != nil {
-		return x.NewSite
-	}
-	return false
 }
 
 // ParentEpilogs has the clusters whose nodes owe a workflow epilogs. It may outlast the workflow.
@@ -1631,11 +1622,10 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\agranted\x18\x04 \x01(\bR\agranted\x12\x18\n" +
-	"\aclasses\x18\x05 \x03(\x05R\aclasses\"Y\n" +
+	"\aclasses\x18\x05 \x03(\x05R\aclasses\">\n" +
 	"\fParentSearch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\x05R\x06groups\x12\x19\n" +
-	"\bnew_site\x18\x03 \x01(\bR\anewSite\"S\n" +
+	"\x06groups\x18\x02 \x03(\x05R\x06groups\"S\n" +
 	"\rParentEpilogs\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x05R\x06groups\x12\x18\n" +

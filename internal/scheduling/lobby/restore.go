@@ -31,6 +31,8 @@ type Restoration struct {
 	Alone bool
 	// MachinesAreOff is an admin's word that nothing from before the restore is running.
 	MachinesAreOff bool
+	// NewSite says that it has a new authority, to which partners show nothing of the old site's.
+	NewSite bool
 }
 
 // Ticket returns what an unfinished job's ticket, which may be nil, becomes. The attempt is its next, unless it has begun.

@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -35,8 +34,6 @@ type search struct {
 	// found has, by job, the old attempts that the rows do not follow.
 	found map[uint64][]*oldAttempt
 	poll  timers.Timer
-	// began is when this leader first followed it.
-	began core.Time
 }
 
 // An oldAttempt is one on one cluster. If the backup lacks its workflow, that cluster is asked for its remnant.
@@ -55,9 +52,6 @@ func (a *oldAttempt) gone() bool { return a.stopped() && !a.report.Lingers }
 func (l *link) number() int32 { return int32(l.cluster.Group) }
 
 func (s *search) awaits(l *link) bool { return s != nil && slices.Contains(s.row.Groups, l.number()) }
-
-// isBlindOn reports whether a cluster could have an old attempt and not tell of it. Only its fence then ends that.
-func (s *search) isBlindOn(l *link) bool { return s.row.NewSite && l.remote() }
 
 // loadSearch passes over the other rows that formats 6 and 7 had in its table.
 func (p *Parent) loadSearch(key core.Key, value []byte) error {
@@ -169,7 +163,6 @@ func (p *Parent) searchSoon() {
 // followSearch carries one on, from the start of a term until nothing is left of it.
 func (p *Parent) followSearch() {
 	s := p.search
-	s.began = cmp.Or(s.began, p.env.Now())
 	busy := map[*link]bool{}
 	for id, found := range s.found { //nolint:gocritic // any will do
 		for _, a := range found {
@@ -177,8 +170,7 @@ func (p *Parent) followSearch() {
 		}
 	}
 	for _, l := range p.links {
-		hidden := s.isBlindOn(l) && p.env.Now() < s.began.Add(longestFence+p.site.Policy.NodeTimeout)
-		if s.awaits(l) && !hidden && (l.open && !busy[l] || p.partners.Withdrawn(l.cluster.Group)) {
+		if s.awaits(l) && (l.open && !busy[l] || p.partners.Withdrawn(l.cluster.Group)) {
 			p.clear(l)
 		}
 	}
@@ -268,9 +260,7 @@ func (l *link) mayRunOld(id uint64) bool {
 
 func (l *link) unsearched() string {
 	why := "it may have been started on " + l.cluster.Name + " before the restore, so it waits until nothing from then is left there"
-	if l.search.isBlindOn(l) {
-		why += ", which a new site can tell only from the old one's fence"
-	} else if l.remote() {
+	if l.remote() {
 		why += ", or for the partnership's end"
 	}
 	return why

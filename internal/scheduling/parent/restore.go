@@ -29,12 +29,16 @@ type Restorer struct {
 	Site *site.Site
 	// specs has what it needs of the unfinished workflows'.
 	specs map[uint64]*tuttiv1.JobSpec
+	// unseen has those that may be running where no search can find them.
+	unseen map[uint64]bool
 	// abroad has the groups of partners' clusters.
 	abroad []int32
 }
 
 // NewRestorer returns one that has seen no row.
-func NewRestorer() *Restorer { return &Restorer{specs: map[uint64]*tuttiv1.JobSpec{}} }
+func NewRestorer() *Restorer {
+	return &Restorer{specs: map[uint64]*tuttiv1.JobSpec{}, unseen: map[uint64]bool{}}
+}
 
 // Restore returns what a row becomes, and whether it is kept.
 func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
@@ -51,6 +55,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		row := &rows.ParentSubmission{}
 		err = proto.Unmarshal(value, row)
 		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin(), NoRequeue: row.Spec.GetNoRequeue()}
+		p.unseen[row.Job] = r.NewSite && !r.MachinesAreOff && jobspec.Crosses(row.Spec.GetPieces())
 		for _, piece := range row.Spec.GetPieces() {
 			piece.Script, piece.Or, spec.Pieces = nil, nil, append(spec.Pieces, piece)
 		}
@@ -64,6 +69,9 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		if spec := p.specs[row.Job]; spec.GetBook() && core.TimeOf(spec.Begin) <= p.Now {
 			// A release would fail it, though it may well have completed.
 			lobby.SetApart(row.Ticket, "its start had passed when the site was restored from a backup")
+		}
+		if p.unseen[row.Job] {
+			lobby.SetApart(row.Ticket, "it may be running at a partner as the old site's job, until that partner ends the old partnership")
 		}
 		value, err = proto.Marshal(row)
 	case key.Table() == partners.Table:

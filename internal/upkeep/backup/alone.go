@@ -62,7 +62,6 @@ func (b *Backup) search(s *site.Site, group int, workflows *parent.Restorer, sav
 		}
 	}
 	row := workflows.Search(b.next, own, !b.MachinesAreOff)
-	row.NewSite = b.NewSite
 	if group != core.ParentGroup || len(row.Groups) == 0 {
 		return nil
 	}

@@ -206,7 +206,7 @@ func (b *Backup) Seed(config replica.Config) error {
 		drains = fleet.SavedDrains{}
 		restore = takingDrains(drains, charging(arrears, restore))
 	}
-	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone, MachinesAreOff: b.MachinesAreOff}
+	restoration := lobby.Restoration{Taken: b.taken(), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone, MachinesAreOff: b.MachinesAreOff, NewSite: b.NewSite}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
