@@ -6,10 +6,10 @@
 
 **Cause.** Each rule lived only in the Go client.
 
-**Fix.** A scheduler now looks for a circle itself, unless the request's proposal shows that its sender has. It runs the Go client's own search. The rest can only be a client's: Python draws a key for each change, gives each job one try in a round, checks whose addresses it reads, and keeps the signed list of revoked replicas in the commands' file.
+**Fix.** A scheduler now looks for a circle itself, unless the request's proposal shows that its sender has. It runs the Go client's own search. The rest can only be a client's: Python draws a key for each change, gives each job one try in a round, checks whose addresses it reads, and shuns a replica once two others have listed it as revoked.
 
-**What failed.** Trusting the list for coming over TLS would have been shorter. But then a thief could revoke the honest replicas, and the client would never learn better.
+**What failed.** Trusting the list for coming over TLS would have been shorter. But then a thief could revoke the honest replicas, and the client would never learn better. The first fix, in 35fc292a, checked each entry's signature with 25 lines of ECDSA, since the standard library has none. Review refused cryptography that is written by hand.
 
 **Test.** `python/tests/test_rules.py`.
 
-**Cost.** A replica may now list and describe other schedulers' jobs, as any user can. An `Update` of dependencies needs the schedulers on its path to answer. The package has 25 lines that check an ECDSA signature, since the standard library has none and the package has no dependencies.
+**Cost.** A replica may now list and describe other schedulers' jobs, as any user can. An `Update` of dependencies needs the schedulers on its path to answer. Unlike the commands, Python can be misled by a thief who has two replicas' credentials.

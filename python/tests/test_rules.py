@@ -131,9 +131,16 @@ def test_a_revoked_replica_is_sent_nothing(own_site: Site, tmp_path: Path) -> No
     assert heard == [b""]
 
 
-def test_a_forged_revocation_is_ignored(site: Site, tmp_path: Path) -> None:
-    credential = Path(shutil.copy(site.credential, tmp_path))
-    forged = [{"group": 1, "replica": n, "generation": "9", "signature": "MAYCAQECAQE="} for n in (1, 2, 3)]
-    (tmp_path / f".{credential.name}.revoked").write_text(json.dumps({"all": forged}))
+def test_one_replicas_word_revokes_nobody(site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    credential, fetch = Path(shutil.copy(site.credential, tmp_path)), _site.Site._fetch
+    forged = {"all": [{"group": 1, "replica": n, "generation": "9"} for n in (1, 2, 3)]}
+
+    def mislead(own: _site.Site, scheduler: Any, address: str, path: str) -> Any:
+        witness, answer = fetch(own, scheduler, address, path)
+        return witness, forged if witness == (0, 1) else answer
+
+    monkeypatch.setattr(_site.Site, "_fetch", mislead)
     with tutti.Client(credential, timeout=20) as client:
+        parent = client._site.schedulers[0]
+        client._site._hear_of_revoked(parent, parent.addresses[0], "r")
         client.cancel(client.submit(Piece("ash"), limit=60, held=True))

@@ -22,7 +22,7 @@ from pathlib import Path
 
 from ._errors import Error, Refused, Unavailable, Unknown
 from ._hints import read_hint, save_hint
-from ._revoked import Revoked
+from ._revoked import Generations, Replica, Revoked, generations_in, identity_of
 from ._types import JSON
 
 SERVICE = "/tutti.v1.Scheduler/"
@@ -120,8 +120,6 @@ class Site:
         self.schedulers: list[Scheduler] = []
         header = tomllib.loads(text.partition("-----BEGIN")[0])
         self._adopt(header["scheduler"])
-        self._revoked = Revoked(credential, self._tls, header.get("revoked_replicas", ""))
-        self._heard: set[str] = set()
         self._answered = self.schedulers[0]
         # Addresses that are newer than the credential are noted beside it, by the commands and by this client.
         self._hints = credential.with_name(f".{credential.name}.python-addresses")
@@ -134,11 +132,14 @@ class Site:
                 if str((hint := read_hint(path))["credential"]).startswith(name):
                     # A placement from before a restore would hide later moves.
                     self._adopt([entry | {"placement": 0} for entry in hint["schedulers"][: len(self.schedulers)]])
+        self._revoked = Revoked(credential, site, header.get("revoked_replicas", ""))
+        # Each digest of revocations has the time until which it need not be asked about.
+        self._heard: dict[str, Deadline] = {}
         _sites.add(self)
 
     def forked(self) -> None:
         """Lets go of what a new process shares with its parent, which could read its answers. Closing sends nothing."""
-        self._lock, self._revoked.lock = threading.Lock(), threading.Lock()
+        self._lock = threading.Lock()
         self.close()
 
     def close(self) -> None:
@@ -165,25 +166,39 @@ class Site:
             raise ConnectionError("the replica there shows a credential that has been revoked")
         return connection
 
-    def _fetch(self, scheduler: Scheduler, address: str, path: str) -> JSON:
+    def _fetch(self, scheduler: Scheduler, address: str, path: str) -> tuple[Replica, JSON]:
         with contextlib.closing(self._dial(scheduler, address)) as asking:
+            replica, _ = identity_of(asking.sock)
             asking.request("GET", path)
-            answer: JSON = json.load(asking.getresponse())
-            return answer
+            return replica, json.load(asking.getresponse())
 
     def _learn(self, scheduler: Scheduler, address: str) -> None:
         """Asks a replica where all the schedulers are."""
         with contextlib.suppress(*BROKEN, KeyError):
-            self._adopt(self._fetch(scheduler, address, "/directory")["schedulers"])
+            self._adopt(self._fetch(scheduler, address, "/directory")[1]["schedulers"])
             listed = [{"name": known.name, "addresses": known.addresses} for known in self.schedulers]
             save_hint(self._hints, {"credential": self._name, "schedulers": listed})
 
     def _hear_of_revoked(self, scheduler: Scheduler, address: str, digest: str) -> None:
-        """Asks a replica which others are revoked, if its answer shows that it knows better."""
-        with contextlib.suppress(*BROKEN, ValueError):
-            if digest not in self._heard and self._revoked.is_news(digest):
-                self._revoked.learn(self._fetch(scheduler, address, "/revoked-replicas"))
-                self._heard.add(digest)
+        """Follows an answer's digest. It takes two replicas' word, or a thief could have this client shun the honest ones."""
+        if self._revoked.has(digest) or (digest in self._heard and not self._heard[digest].passed()):
+            return
+        self._heard[digest] = Deadline(SILENCE)
+        first: tuple[Replica, Generations] | None = None
+        everywhere = [(other, at) for other in self.schedulers for at in other.addresses if at != address]
+        patience = Deadline(SUSPECT_AFTER)
+        for other, at in [(scheduler, address), *random.sample(everywhere, len(everywhere))]:
+            with contextlib.suppress(*BROKEN):
+                witness, listed = self._fetch(other, at, "/revoked-replicas")
+                told = self._revoked.news_in(generations_in(listed))
+                first = first or (witness, told)
+                if witness != first[0]:
+                    self._revoked.add({replica: n for replica, n in told.items() if first[1].get(replica) == n})
+            if first and not self._revoked.news_in(first[1]):
+                self._heard[digest] = Deadline(None)
+                return
+            if patience.passed():
+                return
 
     def scheduler(self, group: int, deadline: Deadline) -> Scheduler | None:
         """Returns the one with a number, even if it is newer than the credential."""
