@@ -68,11 +68,13 @@ func (x *LedgerPage) GetVersions() []*LedgerPage_Version {
 
 // Baseline is what a piece's stage_out had at each end when its inputs were copied. Each file has a digest of its name, size and times.
 type Baseline struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Outputs       []string               `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Home          []uint64               `protobuf:"fixed64,3,rep,packed,name=home,proto3" json:"home,omitempty"`
-	Far           []uint64               `protobuf:"fixed64,4,rep,packed,name=far,proto3" json:"far,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Outputs []string               `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Home    []uint64               `protobuf:"fixed64,3,rep,packed,name=home,proto3" json:"home,omitempty"`
+	Far     []uint64               `protobuf:"fixed64,4,rep,packed,name=far,proto3" json:"far,omitempty"`
+	// Group is the id of the job, or of its array.
+	Group         uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *Baseline) GetFar() []uint64 {
 		return x.Far
 	}
 	return nil
+}
+
+func (x *Baseline) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 type LedgerPage_Version struct {
@@ -277,12 +286,13 @@ const file_tutti_rows_ledger_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\bR\x06result\x12\x18\n" +
 	"\aarrived\x18\t \x01(\bR\aarrived\x12\x16\n" +
 	"\x06beside\x18\n" +
-	" \x01(\bR\x06beside\"\\\n" +
+	" \x01(\bR\x06beside\"r\n" +
 	"\bBaseline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x12\n" +
 	"\x04home\x18\x03 \x03(\x06R\x04home\x12\x10\n" +
-	"\x03far\x18\x04 \x03(\x06R\x03farB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x03far\x18\x04 \x03(\x06R\x03far\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\x04R\x05groupB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_ledger_proto_rawDescOnce sync.Once

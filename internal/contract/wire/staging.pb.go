@@ -30,8 +30,10 @@ const (
 	CopyFrame_ORIGIN_UNSPECIFIED CopyFrame_Origin = 0
 	// It was there before, and has never been home.
 	CopyFrame_ORIGIN_EARLIER CopyFrame_Origin = 1
-	// It has been home as it is.
+	// It has been home as it is, or is another job's.
 	CopyFrame_ORIGIN_COPIED CopyFrame_Origin = 2
+	// It was there before with that size and time, and has since been either written again or only given a mode.
+	CopyFrame_ORIGIN_TOUCHED CopyFrame_Origin = 3
 )
 
 // Enum value maps for CopyFrame_Origin.
@@ -40,11 +42,13 @@ var (
 		0: "ORIGIN_UNSPECIFIED",
 		1: "ORIGIN_EARLIER",
 		2: "ORIGIN_COPIED",
+		3: "ORIGIN_TOUCHED",
 	}
 	CopyFrame_Origin_value = map[string]int32{
 		"ORIGIN_UNSPECIFIED": 0,
 		"ORIGIN_EARLIER":     1,
 		"ORIGIN_COPIED":      2,
+		"ORIGIN_TOUCHED":     3,
 	}
 )
 
@@ -108,7 +112,11 @@ type CopyOrder struct {
 	// Fetch marks results that their owner has asked for again.
 	Fetch bool `protobuf:"varint,16,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// Moves counts the times that the transfer was stuck. Each picks other machines.
-	Moves         uint32 `protobuf:"varint,17,opt,name=moves,proto3" json:"moves,omitempty"`
+	Moves uint32 `protobuf:"varint,17,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Unrun has jobs that have finished with no results to bring from the far end. Their baselines there are removed.
+	Unrun []uint64 `protobuf:"varint,18,rep,packed,name=unrun,proto3" json:"unrun,omitempty"`
+	// Submitted is when the job was. It stands in for a baseline that has been lost.
+	Submitted     int64 `protobuf:"varint,19,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +270,20 @@ func (x *CopyOrder) GetMoves() uint32 {
 	return 0
 }
 
+func (x *CopyOrder) GetUnrun() []uint64 {
+	if x != nil {
+		return x.Unrun
+	}
+	return nil
+}
+
+func (x *CopyOrder) GetSubmitted() int64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
 // CopyReport answers a CopyOrder.
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +309,9 @@ type CopyReport struct {
 	// Local is set if the trouble may be one machine's alone.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// Folder is the real name of the one that inputs have gone to.
-	Folder        string `protobuf:"bytes,14,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder string `protobuf:"bytes,14,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Others has the jobs with open baselines in the piece's folder, if the verdict rests on any.
+	Others        []uint64 `protobuf:"varint,15,rep,packed,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +435,13 @@ func (x *CopyReport) GetFolder() string {
 		return x.Folder
 	}
 	return ""
+}
+
+func (x *CopyReport) GetOthers() []uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 // CopyFrame is what the two ends say to each other. An empty one shows that its sender is alive.
@@ -1053,7 +1084,7 @@ var File_tutti_wire_staging_proto protoreflect.FileDescriptor
 const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/staging.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x97\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xcb\x03\n" +
 	"\tCopyOrder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1072,7 +1103,9 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05array\x18\x0e \x01(\x04R\x05array\x12\x18\n" +
 	"\aoutputs\x18\x0f \x03(\tR\aoutputs\x12\x14\n" +
 	"\x05fetch\x18\x10 \x01(\bR\x05fetch\x12\x14\n" +
-	"\x05moves\x18\x11 \x01(\rR\x05moves\"\xc4\x02\n" +
+	"\x05moves\x18\x11 \x01(\rR\x05moves\x12\x14\n" +
+	"\x05unrun\x18\x12 \x03(\x04R\x05unrun\x12\x1c\n" +
+	"\tsubmitted\x18\x13 \x01(\x03R\tsubmitted\"\xdc\x02\n" +
 	"\n" +
 	"CopyReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
@@ -1088,7 +1121,8 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05steps\x18\v \x01(\x03R\x05steps\x12\x10\n" +
 	"\x03far\x18\f \x01(\bR\x03far\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x12\x16\n" +
-	"\x06folder\x18\x0e \x01(\tR\x06folderJ\x04\b\x06\x10\a\"\xdd\n" +
+	"\x06folder\x18\x0e \x01(\tR\x06folder\x12\x16\n" +
+	"\x06others\x18\x0f \x03(\x04R\x06othersJ\x04\b\x06\x10\a\"\xf1\n" +
 	"\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +
@@ -1140,11 +1174,12 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04same\x18\x04 \x01(\bR\x04same\x12\x18\n" +
-	"\achanged\x18\x05 \x01(\bR\achanged\"G\n" +
+	"\achanged\x18\x05 \x01(\bR\achanged\"[\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORIGIN_EARLIER\x10\x01\x12\x11\n" +
-	"\rORIGIN_COPIED\x10\x02J\x04\b\x03\x10\x04J\x04\b\a\x10\bB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\rORIGIN_COPIED\x10\x02\x12\x12\n" +
+	"\x0eORIGIN_TOUCHED\x10\x03J\x04\b\x03\x10\x04J\x04\b\a\x10\bB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_staging_proto_rawDescOnce sync.Once

@@ -58,7 +58,7 @@ func (p *Parent) followInputs(w *workflow) {
 		spec := p.lobby.Scripts.Fill(cmp.Or(w.row.Ticket.Array, w.id), w.asked)
 		all = p.inputsOf(w, spec)
 		p.staging.inputs[w.id] = all
-		all.begin(p.staging.queue, func() { p.hearOfInputs(w) })
+		all.begin(p.running, func() { p.hearOfInputs(w) })
 		if len(all) == 0 {
 			p.timers.Set(new(timers.Timer), p.env.Now(), func() {
 				if stowage.Unreadable(spec) && p.live[w.id] == w {

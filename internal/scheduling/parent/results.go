@@ -118,7 +118,7 @@ func (r *runner) beginResultsSoon(res *results) {
 			result.ID, result.Fetch = res.row.Id+uint64(i), !res.withholds()
 			res.copies, res.cutShort = append(res.copies, result.Transfer), append(res.cutShort, result.cutShort)
 		}
-		res.copies.begin(r.staging.queue, func() { r.hearOfResults(res) })
+		res.copies.begin(r, func() { r.hearOfResults(res) })
 		r.hearOfResults(res)
 	})
 }
@@ -143,6 +143,7 @@ func (r *runner) resultsOfJob(job *tuttiv1.Job) (all []result, _ error) {
 		if paths := piece.GetScript().GetStageOut(); len(paths) > 0 {
 			t := transferOf(asked.User, home, piece, piece.Script)
 			t.Results, t.Paths, t.Job, t.Array = true, jobspec.CleanPaths(paths), job.Summary.Id, job.Summary.ArrayId
+			t.Submitted = core.TimeOf(job.Summary.Submitted)
 			all = append(all, result{t, job.Ran != nil && job.Ran[i].Cancelled})
 		}
 	}

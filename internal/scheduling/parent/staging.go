@@ -67,11 +67,20 @@ func transferOf(user string, home transfers.End, option *tuttiv1.Piece, script *
 }
 
 // begin adds the transfers to the queue.
-func (all copies) begin(queue *transfers.Queue, changed func()) {
+func (all copies) begin(r *runner, changed func()) {
 	for _, t := range all {
-		t.Changed = changed
-		queue.Add(t)
+		t.Changed, t.Unrun = changed, func(job uint64) bool { return r.hasNoResultsOn(t.Far.Cluster, job) }
+		r.staging.queue.Add(t)
 	}
+}
+
+// hasNoResultsOn reports whether a workflow is over, and nothing of it can be fetched from a cluster.
+func (r *runner) hasNoResultsOn(cluster string, id uint64) bool {
+	if r.live[id] != nil {
+		return false
+	}
+	all, _ := r.resultsOfJob(r.stored(id))
+	return !slices.ContainsFunc(all, func(res result) bool { return res.Far.Cluster == cluster })
 }
 
 func (all copies) drop(queue *transfers.Queue) {

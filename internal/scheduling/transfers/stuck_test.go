@@ -108,3 +108,19 @@ func TestAnEnsembleIsToldTheRealNameOfTheFirstFolder(t *testing.T) {
 		t.Error(r.far[second.ID])
 	}
 }
+
+func TestAVerdictThatRestsOnAJobThatNeverRanIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig()
+	inputs := r.add("ann", false, "a", "x")
+	inputs.Unrun = func(job uint64) bool { return job == 7 }
+	refuse := func() {
+		r.Hear("ash", &wire.CopyReport{Token: r.far[inputs.ID].Token, Finished: true, Trouble: "no", Others: []uint64{6, 7}})
+	}
+	if refuse(); !inputs.Running() || !slices.Equal(r.far[inputs.ID].Unrun, []uint64{7}) {
+		t.Fatal(inputs.Report, r.far[inputs.ID])
+	}
+	if refuse(); inputs.Report.GetTrouble() != "no" {
+		t.Error(inputs.Report)
+	}
+}

@@ -11,6 +11,7 @@ package transfers
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,7 @@ const (
 	// It moves after firstMove of that, and then after twice as long each time. It makes mostLocalMoves for machines' own troubles.
 	firstMove      = time.Minute
 	mostLocalMoves = 3
+	mostUnrun      = 4096
 	// rateMemory is about how far back a rate looks.
 	rateMemory = 5 * time.Second
 )
@@ -55,6 +57,8 @@ type Transfer struct {
 	Submitted core.Time
 	// Changed is called after each report, and once it has finished.
 	Changed func()
+	// Unrun, if it is set, reports whether a job has finished with no results to bring from the far cluster.
+	Unrun func(job uint64) bool
 
 	// Report is the latest, or nil. Rate is in bytes a second.
 	Report *wire.CopyReport
@@ -66,6 +70,7 @@ type Transfer struct {
 	added time.Duration
 	// The rest is set once it runs.
 	token                      string
+	unrun                      []uint64
 	earlier                    []string
 	began, progressed, movedAt core.Time
 	moves                      uint32
@@ -157,7 +162,8 @@ func (q *Queue) order(t *Transfer, stop bool) error {
 	}
 	far := proto.CloneOf(home)
 	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
-	far.Sends, far.Script, far.Earlier = t.Results, t.Far.Script, t.earlier
+	far.Sends, far.Script, far.Earlier, far.Unrun = t.Results, t.Far.Script, t.earlier, t.unrun
+	home.Submitted = int64(t.Submitted)
 	sent, err := q.send(t.Far.Cluster, far)
 	if sent || stop { // An end that waits for the other keeps calling the schedulers.
 		_, err = q.send(t.Home.Cluster, home)
@@ -179,6 +185,10 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 		q.move(t)
 		q.keepGoing(t)
 		return
+	case report.Finished && t.findUnrun(report.Others):
+		q.drawToken(t)
+		q.keepGoing(t)
+		return
 	case report.Finished:
 		t.owner.progressed = t.owner.clock(now)
 		q.finish(t, report)
@@ -197,6 +207,17 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 	}
 	t.Report, t.reportedAt = report, now
 	t.Changed()
+}
+
+// findUnrun reports whether the far end has held back for jobs that it need not have, and is yet to be told so.
+func (t *Transfer) findUnrun(others []uint64) bool {
+	known := len(t.unrun)
+	for _, job := range others[:min(len(others), mostUnrun)] {
+		if t.Unrun != nil && len(t.unrun) < mostUnrun && !slices.Contains(t.unrun, job) && t.Unrun(job) {
+			t.unrun = append(t.unrun, job)
+		}
+	}
+	return len(t.unrun) > known
 }
 
 func (q *Queue) finish(t *Transfer, report *wire.CopyReport) {

@@ -1,9 +1,11 @@
 package staging
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -18,24 +20,64 @@ import (
 // A job's baseline is open until its results have come home. It is kept a little longer, since a new leader repeats a copy.
 const openFolder, closedFolder, closedFor = "open", "closed", time.Hour
 
+// A survey at home reads up to mostSummed bytes. An order names up to mostOthers jobs.
+const mostSummed, mostSeen, mostOthers = 64 << 20, 3 * MostEntries, 4096
+
+// surveyed is in every baseline that has not been lost.
+var surveyed = digestOf("")
+
 // survey returns this end's part of the baseline. What it cannot list will count as changed.
-func (t *try) survey() (seen []uint64) {
+// A file has two digests, of which the second outlasts a chmod. At home that covers its bytes, so only some have one.
+func (t *try) survey() []uint64 {
 	list, trees, _ := t.list(t.Order.Outputs, nil, func(error) {})
 	defer closeTrees(trees)
+	seen, summed := []uint64{surveyed}, int64(0)
+	for _, named := range t.Order.Outputs {
+		if link, target := t.digestsOfLink(named); link != 0 {
+			seen = append(seen, link, target)
+		}
+	}
 	for _, e := range list.entries[:min(len(list.entries), MostEntries)] {
-		if !modeOf(e).IsDir() {
-			seen = append(seen, t.digestOf(trees[e.Path].path(e), e))
+		in := trees[e.Path]
+		if modeOf(e).IsDir() {
+			continue
+		} else if seen = append(seen, untouched(in.path(e), e)); !t.Order.Home {
+			seen = append(seen, unwritten(in.path(e), e, ""))
+		} else if summed+e.Size <= mostSummed {
+			if sum, err := t.sumOf(in, in.name(e), e); err == nil {
+				seen, summed = append(seen, unwritten(in.path(e), e, string(sum[:]))), summed+e.Size
+			}
 		}
 	}
 	return seen
 }
 
-// digestOf is stricter at home, where a change that it missed would be lost.
-func (e End) digestOf(name string, file *wire.CopyFrame_Entry) uint64 {
-	if e.Order.Home {
-		return digestOf(name, file.Size, file.Modified, file.Changed)
+func untouched(name string, e *wire.CopyFrame_Entry) uint64 {
+	return digestOf(name, e.Size, e.Modified, e.Changed)
+}
+
+func unwritten(name string, e *wire.CopyFrame_Entry, sum string) uint64 {
+	return digestOf(name+"\x00"+sum, e.Size, e.Modified)
+}
+
+// digestsOfLink says that a named path goes by way of a link, and where to. The first is zero if it does not.
+func (e End) digestsOfLink(named string) (link, target uint64) {
+	dir, _ := e.resolve(e.Dir, ".")
+	resolved, _ := e.resolve(e.Dir, named)
+	if resolved != filepath.Join(dir, named) {
+		link = digestOf(named)
 	}
-	return digestOf(name, file.Size, file.Modified)
+	return link, digestOf(named + "\x00" + resolved)
+}
+
+var errLinkMoved = errors.New("it goes by a link that has led elsewhere since the job's inputs were copied")
+
+// checkLink keeps results out of another experiment's folder.
+func (r *receiver) checkLink(named string) error {
+	if _, target := r.digestsOfLink(named); r.Order.Results && has(r.list.seen, digestOf(named)) && !has(r.list.seen, target) {
+		return errLinkMoved
+	}
+	return nil
 }
 
 func has(sorted []uint64, digest uint64) bool {
@@ -49,7 +91,7 @@ func (l *ledger) baselineName() string {
 	if l.Order.Results {
 		outputs = l.Order.Paths
 	}
-	return fmt.Sprintf("%d-%016x", l.Order.Job, digestOf(strings.Join(outputs, "\x00"), int64(l.home)))
+	return fmt.Sprintf("%d-%d-%016x", l.Order.Partner, l.Order.Job, digestOf(strings.Join(outputs, "\x00"), int64(l.home)))
 }
 
 func (l *ledger) openBaseline(home, far []uint64) error {
@@ -57,7 +99,7 @@ func (l *ledger) openBaseline(home, far []uint64) error {
 		return nil
 	}
 	slices.Sort(far)
-	return l.excuse(l.save(path.Join(openFolder, l.baselineName()), &rows.Baseline{Job: l.Order.Job, Outputs: l.Order.Outputs, Home: home, Far: far}))
+	return l.excuse(l.save(path.Join(openFolder, l.baselineName()), &rows.Baseline{Job: l.Order.Job, Group: l.group(), Outputs: l.Order.Outputs, Home: home, Far: far}))
 }
 
 // baseline is empty if it has been lost.
@@ -87,33 +129,72 @@ func (l *ledger) dropBaselines(root *os.Root) {
 	}
 }
 
-// awaitedBy returns the open baseline of another job that has a file among its results, or nil.
-func (l *ledger) awaitedBy(name string) *rows.Baseline {
-	if l == nil {
+// jobOf returns the id in a baseline's name, or zero if that is another site's.
+func (l *ledger) jobOf(name string) (job uint64) {
+	var partner int32
+	if _, err := fmt.Sscanf(name, "%d-%d-", &partner, &job); err != nil || partner != l.Order.Partner {
+		return 0
+	}
+	return job
+}
+
+func (l *ledger) dropUnrun() {
+	if len(l.Order.Unrun) == 0 {
+		return
+	}
+	_ = l.inFolder(func(root *os.Root) error {
+		for _, name := range l.files(openFolder) {
+			if slices.Contains(l.Order.Unrun, l.jobOf(name)) {
+				_ = root.Remove(l.name(openFolder, name)) // Another may have.
+			}
+		}
 		return nil
+	})
+}
+
+// findOpen returns an open baseline of another job that fits, or nil. It also returns the ids of all such jobs, fitting or not.
+func (l *ledger) findOpen(fits func(*rows.Baseline) bool) (*rows.Baseline, []uint64) {
+	if l == nil {
+		return nil, nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.baselines == nil {
-		l.baselines, l.unread = []*rows.Baseline{}, l.files(openFolder)
+		l.baselines, l.unread = []*rows.Baseline{}, slices.DeleteFunc(l.files(openFolder), func(name string) bool { return l.jobOf(name) == l.Order.Job })
 		slices.Reverse(l.unread) // The latest is the likeliest to have written it.
-	}
-	covers := func(b *rows.Baseline) bool {
-		return slices.ContainsFunc(b.Outputs, func(output string) bool { return jobspec.Overlap(output, name) })
-	}
-	if i := slices.IndexFunc(l.baselines, covers); i >= 0 {
-		return l.baselines[i]
-	}
-	for len(l.unread) > 0 {
-		b, next := &rows.Baseline{}, l.unread[0]
-		if l.unread = l.unread[1:]; l.load(path.Join(openFolder, next), b) == nil && b.Job != l.Order.Job {
-			b.Home, b.Far = nil, nil
-			if l.baselines = append(l.baselines, b); covers(b) {
-				return b
+		for _, name := range l.unread {
+			if job := l.jobOf(name); job != 0 && len(l.others) < mostOthers {
+				l.others = append(l.others, job)
 			}
 		}
 	}
-	return nil
+	if i := slices.IndexFunc(l.baselines, fits); i >= 0 {
+		return l.baselines[i], l.others
+	}
+	for len(l.unread) > 0 {
+		b, next := &rows.Baseline{}, l.unread[0]
+		if l.unread = l.unread[1:]; l.load(path.Join(openFolder, next), b) == nil {
+			b.Home, b.Far = nil, nil
+			if l.baselines = append(l.baselines, b); fits(b) {
+				return b, l.others
+			}
+		}
+	}
+	return nil, nil
+}
+
+// heldBy is findOpen for a verdict. Only the parent can tell whether that job will ever bring anything home.
+func (t *try) heldBy(fits func(*rows.Baseline) bool) *rows.Baseline {
+	b, others := t.ledger.findOpen(fits)
+	t.troubles.restOn(others)
+	return b
+}
+
+// awaitedBy returns the open baseline of another job that has a file among its results, or nil.
+func (t *try) awaitedBy(name string) *rows.Baseline {
+	return t.heldBy(func(b *rows.Baseline) bool {
+		return slices.ContainsFunc(b.Outputs, func(output string) bool { return jobspec.Overlap(output, name) })
+	})
 }
 
 // sortResults gives each listed result its origin, and drops those that home is not to get even if it lacks them.
@@ -126,7 +207,7 @@ func (s *sender) sortResults() []uint64 {
 	for i, e := range s.list.entries {
 		if !modeOf(e).IsDir() {
 			hashing.Go(func() error {
-				dropped[i] = !s.sortResult(e, has(baseline.Far, s.digestOf(s.trees[e.Path].path(e), e)))
+				dropped[i] = !s.sortResult(e, baseline)
 				return nil
 			})
 		}
@@ -142,34 +223,49 @@ func (s *sender) sortResults() []uint64 {
 	return baseline.Home
 }
 
-// sortResult reports whether an entry is to be listed. Earlier says that it is as the baseline has it.
-func (s *sender) sortResult(e *wire.CopyFrame_Entry, earlier bool) bool {
+// sortResult reports whether an entry is to be listed.
+func (s *sender) sortResult(e *wire.CopyFrame_Entry, baseline *rows.Baseline) bool {
 	from := s.trees[e.Path]
+	name := from.path(e)
+	earlier, elsewhere := has(baseline.Far, unwritten(name, e, "")), false
 	var same *version
-	for _, v := range s.ledger.of(from.path(e)) {
+	for _, v := range s.ledger.of(name) {
+		// A link cannot be given a time, so its own says nothing.
+		alike := (v.Arrived || !v.Result) && (len(e.Target) > 0 && !v.Result || v.Modified == e.Modified) && v.Size == e.Size
 		if v.Home != s.ledger.home {
+			elsewhere = elsewhere || alike
 			continue
-		}
-		if v.Arrived || v.Result { // An input that was only on its way may never have been here.
+		} else if v.Arrived || v.Result { // An input that was only on its way may never have been here.
 			e.Crossed = append(e.Crossed, v.Sum)
 		}
-		// A link cannot be given a time, so its own says nothing.
-		if (v.Arrived || !v.Result) && (len(e.Target) > 0 && !v.Result || v.Modified == e.Modified) && v.Size == e.Size {
-			if sum, err := s.sumOf(from, from.name(e), e); err == nil && string(sum[:]) == string(v.Sum) {
-				same = v
-			} else if v.Arrived {
-				earlier = false // It has been written, and given its old time.
-			}
+		if !alike {
+			continue
+		} else if sum, err := s.sumOf(from, from.name(e), e); err == nil && string(sum[:]) == string(v.Sum) {
+			same = v
+		} else if v.Arrived {
+			earlier = false // It has been written, and given its old time.
 		}
 	}
+	own := same != nil && same.Group == s.ledger.group()
 	switch {
-	case same == nil && earlier:
-		e.Origin = wire.CopyFrame_ORIGIN_EARLIER
-	case same == nil, same.Result && !earlier && (same.Beside || s.Order.Fetch):
-	case same.Group == s.ledger.group() && !s.Order.Fetch && (!same.Result || earlier):
+	case same == nil && !earlier, same != nil && same.Result && !earlier && (same.Beside || s.Order.Fetch):
+	case own && !s.Order.Fetch && (!same.Result || earlier):
 		return false // It is the job's own input, or an earlier task's result.
+	case earlier && !own && !has(baseline.Far, untouched(name, e)):
+		e.Origin = wire.CopyFrame_ORIGIN_TOUCHED
+	case same == nil && !elsewhere && !s.leavesToAnother(name):
+		e.Origin = wire.CopyFrame_ORIGIN_EARLIER
 	default:
 		e.Origin, e.Crossed = wire.CopyFrame_ORIGIN_COPIED, nil
 	}
 	return true
+}
+
+// leavesToAnother reports whether another job is to bring a file that this one's run has not written last.
+func (s *sender) leavesToAnother(name string) bool {
+	other := s.awaitedBy(name)
+	if other != nil && other.Group != s.ledger.group() {
+		s.troubles.note(fmt.Sprintf("%.200q is left for job %d to bring", name, other.Job))
+	}
+	return other != nil
 }

@@ -247,7 +247,7 @@ func TestFilesFromBeforeAJobComeHomeOnlyOverOlderOnes(t *testing.T) {
 	fill(t, home, "out/stale", "here", "out/fresh", "here")
 	must(t, os.Chtimes(j.dir+"/out/stale", time.Time{}, time.Unix(1, 0)), os.Chtimes(home+"/out/fresh", time.Time{}, time.Unix(1, 0)))
 	j.starts().completes()
-	holds(t, home, "out/stale", "here", "out/fresh", "there", "out/new", "there")
+	holds(t, home, "out/stale", "here", "out/fresh", "there", "out/fresh+", "here", "out/new", "there")
 }
 
 func TestInputsLeaveAResultThatIsNotHome(t *testing.T) {
@@ -411,6 +411,118 @@ func TestAnEmptyInputDoesNotReplaceAFileThatATaskHasJustOpened(t *testing.T) {
 	_, err = open.WriteString("line")
 	must(t, err, open.Close())
 	holds(t, first.dir, "log", "line")
+}
+
+func TestACancelledJobsFilesDoNotComeHomeWithAnothers(t *testing.T) {
+	home, submit := newJobs(t)
+	submit("a", "", "out").starts().writes("out/a", "good").completes()
+	submit("a", "", "out").starts().writes("out/a", "half")
+	if report := submit("a", "", "out").starts().writes("out/b", "new").copies(true, ""); !strings.Contains(report.Note, "left for job 2") {
+		t.Error(report)
+	}
+	holds(t, home, "out/a", "good", "out/b", "new")
+}
+
+func TestATableThatAnotherJobAddsToComesHomeAsItWasListed(t *testing.T) {
+	home, submit := newJobs(t)
+	submit("a", "", "table").starts()
+	j := submit("a", "", "table").starts().writes("table", "mine\n")
+	r := j.rig(true)
+	r.afterListing(func() { j.writes("table", "mine\nanother's\n") })
+	if report := r.try(); report.Trouble != "" {
+		t.Error(report)
+	}
+	holds(t, home, "table", "mine\n")
+}
+
+func TestAJobThatHasLostItsBaselineReplacesOnlyWhatIsOlderThanItself(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "out/old", "here")
+	info, err := os.Stat(home + "/out/old")
+	j := submit("a", "", "out").starts()
+	must(t, err, os.RemoveAll(j.dir))
+	r := j.writes("out/old", "there", "out/edited", "there").rig(true)
+	r.to.Order.Submitted = entryOf(info).Changed + 1
+	for edited := info; entryOf(edited).Changed < r.to.Order.Submitted; must(t, err) {
+		fill(t, home, "out/edited", "here")
+		edited, err = os.Stat(home + "/out/edited")
+	}
+	if report := r.try(); !strings.Contains(report.Trouble, `"out/edited" has changed`) {
+		t.Error(report)
+	}
+	holds(t, home, "out/old", "there", "out/edited", "here", "out/edited+", "there")
+}
+
+// awaitTick returns once a change would give a file another ctime than it has.
+func awaitTick(t *testing.T, name string) {
+	before, err := os.Stat(name)
+	other := t.TempDir()
+	for now := before; entryOf(now).Changed <= entryOf(before).Changed; must(t, err) {
+		fill(t, other, "clock", "tick")
+		now, err = os.Stat(other + "/clock")
+	}
+}
+
+func TestAResultThatIsWrittenAgainWithItsOldTimeComesHome(t *testing.T) {
+	home, submit := newJobs(t)
+	for i, dir := range []string{"a", "b", "a"} {
+		j := submit(dir, "", "settings").starts()
+		if i == 2 {
+			awaitTick(t, j.dir+"/settings")
+		}
+		must(t, os.Chtimes(j.writes("settings", dir).dir+"/settings", time.Time{}, time.Unix(5, 0)))
+		j.completes()
+	}
+	holds(t, home, "settings", "a", "settings+", "b")
+}
+
+func TestOnlyItsBytesSayWhetherAFileAtHomeHasChanged(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "out/chmod", "old", "out/edit", "old")
+	must(t, os.Chtimes(home+"/out/edit", time.Time{}, time.Unix(5, 0)))
+	j := submit("a", "", "out").starts().writes("out/chmod", "new", "out/edit", "new")
+	awaitTick(t, home+"/out/edit")
+	fill(t, home, "out/edit", "own")
+	must(t, os.Chmod(home+"/out/chmod", 0o640), os.Chtimes(home+"/out/edit", time.Time{}, time.Unix(5, 0)))
+	j.copies(true, `"out/edit" has changed`)
+	holds(t, home, "out/chmod", "new", "out/edit", "own", "out/edit+", "new")
+}
+
+func TestAJobThatNeverRanHoldsNoInputsBack(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "settings", "fresh")
+	submit("a", "", ".").starts()
+	submit("a", "settings", "").starts().writes("settings", "used")
+	j := submit("a", "settings", "")
+	r := j.rig(false)
+	r.to.Order.Unrun = j.copies(false, "job 1 has yet to bring it home").Others
+	if report := r.try(); report.Trouble != "" {
+		t.Error(report)
+	}
+	holds(t, j.dir, "settings", "fresh", "kept/settings+", "used")
+}
+
+func TestATaskGetsAFreshInputUnlessAnotherMayNeedTheChangedOne(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "template", "fresh")
+	first := submit("a", "template", "out").inArray().starts().writes("template", "filled", "out", "")
+	submit("a", "template", "out").inArray().copies(false, "job 1 may still need it")
+	first.completes()
+	submit("a", "template", "out").inArray().starts()
+	holds(t, first.dir, "template", "fresh", "kept/template+", "filled", "out", "")
+}
+
+func TestResultsDoNotFollowALinkThatHasMoved(t *testing.T) {
+	home, submit := newJobs(t)
+	first, second := t.TempDir(), t.TempDir()
+	must(t, os.Symlink(first, home+"/results"))
+	j := submit("a", "", "results").starts().writes("results/r", "first's")
+	must(t, os.Remove(home+"/results"), os.Symlink(second, home+"/results"))
+	j.copies(true, "has led elsewhere")
+	holds(t, second)
+	must(t, os.Remove(home+"/results"), os.Symlink(first, home+"/results"))
+	j.completes()
+	holds(t, first, "r", "first's")
 }
 
 func TestOddNamesAndTimesArrive(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
@@ -25,6 +26,8 @@ const (
 	// beside gives a result another name, and aside first moves a changed file out of an input's way.
 	beside
 	aside
+	// displace gives a result the name, and another to the file that had it.
+	displace
 	// refuse fails the inputs.
 	refuse
 )
@@ -40,7 +43,7 @@ func yields(result, found *wire.CopyFrame_Entry) bool {
 // prepare judges a file whose blocks have all come, and has it wait for the roll.
 func (r *receiver) prepare(f *incoming) {
 	err := r.judge(f)
-	if err == nil && (f.action == put || f.action == beside || f.action == aside) {
+	if err == nil && (f.action == put || f.action == beside || f.action == aside || f.action == displace) {
 		if err = f.seal(r.Umask); f.same && !errors.Is(err, errChanged) && err != nil {
 			f.action, err = keep, nil // Its bytes are right.
 		}
@@ -89,10 +92,14 @@ func (r *receiver) judge(f *incoming) error {
 		r.judgeInput(f, sum)
 	}
 	// The right bytes are never in the way. But a job may have their file open, above all if it is empty.
-	if f.same && f.action == aside && f.entry.Size > 0 {
-		f.action = put
-	} else if f.same && f.action != put && f.action != leave {
+	switch {
+	case !f.same:
+	case f.action == beside, f.action == displace:
 		f.action = keep
+	case f.action == aside && f.entry.Size > 0:
+		f.action = put
+	case f.action == aside, f.action == refuse:
+		f.action = leave
 	}
 	return nil
 }
@@ -104,10 +111,20 @@ func (f *incoming) hasTimeAndMode(umask fs.FileMode) bool {
 	return !modeOf(f.entry).IsRegular() || modeOf(f.found).Perm() == modeOf(f.entry).Perm()&^umask && (has == wants || has == wants-wants%int64(time.Second))
 }
 
-// judgeResult replaces what was at home when the job's inputs were copied, and what the piece's folder has had.
+// judgeResult replaces what the piece's folder has had, and what was at home when the job's inputs were copied.
+// The second is kept too unless it is sure that the run has written the result.
 func (r *receiver) judgeResult(f *incoming, sum func() string) {
-	crossed := func(other []byte) bool { return string(other) == sum() }
-	if !has(r.list.seen, r.digestOf(f.to.path(f.entry), f.found)) && !slices.ContainsFunc(f.entry.Crossed, crossed) {
+	name, seen := f.to.path(f.entry), r.list.seen
+	crossed := func() bool {
+		return slices.ContainsFunc(f.entry.Crossed, func(other []byte) bool { return string(other) == sum() })
+	}
+	unchanged := has(seen, untouched(name, f.found)) || !has(seen, surveyed) && f.found.Changed < r.Order.Submitted ||
+		f.found.Size <= mostSummed && has(seen, unwritten(name, f.found, sum()))
+	switch {
+	case unchanged && f.entry.Origin == wire.CopyFrame_ORIGIN_UNSPECIFIED, crossed():
+	case unchanged:
+		f.action = displace
+	default:
 		f.action = beside
 	}
 }
@@ -123,17 +140,22 @@ func (r *receiver) judgeInput(f *incoming, sum func() string) {
 	}
 	r.ledger.read()
 	versions := r.ledger.of(name)
-	// An array's tasks share their files. So one that the folder has had already is not put back.
+	// An array's tasks share their results. So one that the folder has had already is not put back.
 	delivered := func(v *version) bool {
 		return (v.Arrived || v.Result) && v.Home == r.ledger.home && v.Group == r.ledger.group() && string(v.Sum) == string(f.sum[:])
 	}
 	if slices.ContainsFunc(versions, hasBeenHome) {
 		return
-	} else if slices.ContainsFunc(versions, delivered) {
+	}
+	other, shared := r.awaitedBy(name), slices.ContainsFunc(versions, delivered)
+	if other != nil && shared {
 		f.action = leave
-	} else if other := r.ledger.awaitedBy(name); other != nil {
+	} else if other != nil {
 		f.action = refuse
 		f.refusal = fmt.Errorf("it has changed there, and job %d has yet to bring it home: give this job another dir, or fetch that one's results first", other.Job)
+	} else if other = r.heldBy(func(b *rows.Baseline) bool { return shared && b.Group == r.ledger.group() }); other != nil {
+		f.action = refuse
+		f.refusal = fmt.Errorf("a task of this array has changed it there, and job %d may still need it: have each task change a copy of its own", other.Job)
 	} else {
 		f.action = aside
 	}

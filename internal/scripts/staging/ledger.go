@@ -46,6 +46,8 @@ type ledger struct {
 	// baselines has some of the other jobs' that are open, and unread the names of the rest once they are listed.
 	baselines []*rows.Baseline
 	unread    []string
+	// others has the ids of those jobs, if they are from the same site.
+	others []uint64
 }
 
 func (l *ledger) name(within ...string) string {
@@ -125,6 +127,7 @@ func (l *ledger) read() {
 	defer l.mu.Unlock()
 	if l.pages == nil {
 		l.pages, l.versions = map[string]bool{}, map[string][]*version{}
+		l.dropUnrun()
 	}
 	for again := true; again; {
 		again = false

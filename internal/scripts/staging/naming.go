@@ -67,7 +67,7 @@ func (r *receiver) name(f *incoming) (err error) {
 			r.troubles.add(fmt.Sprintf("%.200q has changed at home since the job's inputs were copied, so the job's own is beside it as %.200q",
 				f.to.path(f.entry), path.Base(otherName(name, f.sum[:]))), false)
 		}
-	case aside:
+	case aside, displace:
 		if err = r.moveAside(f); err == nil {
 			err = f.rename(name, nil)
 		}
@@ -139,36 +139,49 @@ func (f *incoming) swap(name string, judged *wire.CopyFrame_Entry) error {
 	return nil
 }
 
-// moveAside moves the file that has an input's name into the ledger's folder, where no script takes it for an input.
+// moveAside gives another name to the file that is in the way. At home that is beside it. In the piece's folder it is
+// in the ledger's, where no script takes it for an input.
 func (r *receiver) moveAside(f *incoming) error {
 	name, mark := f.to.name(f.entry), hashOf(f.found.Changed, fmt.Append(nil, f.found.Inode))
-	kept := otherName(r.ledger.name("kept", f.to.path(f.entry)), mark[:])
-	err := r.ledger.inFolder(func(root *os.Root) error {
-		if err := root.MkdirAll(path.Dir(kept), 0o777); err != nil {
-			return err
-		}
-		from, err := f.to.root.Open(path.Dir(name))
-		if err != nil {
-			return err
-		}
-		defer from.Close()
-		to, err := root.Open(path.Dir(kept))
-		if err != nil {
-			return err
-		}
-		defer to.Close()
-		if err := f.to.check(name, f.found); err != nil {
-			return err
-		} else if err := unix.Renameat(int(from.Fd()), path.Base(name), int(to.Fd()), path.Base(kept)); err != nil {
-			return err
-		}
-		return synced(to)
-	})
+	var err error
+	var note string
+	if r.Order.Results {
+		kept := otherName(name, mark[:])
+		err = f.to.move(name, f.found, f.to.root, kept)
+		note = fmt.Sprintf("the run may not have written %.200q, so the one that was at home is beside it as %.200q", f.to.path(f.entry), path.Base(kept))
+	} else {
+		kept := otherName(r.ledger.name("kept", f.to.path(f.entry)), mark[:])
+		err = r.ledger.inFolder(func(root *os.Root) error { return f.to.move(name, f.found, root, kept) })
+		note = fmt.Sprintf("%.200q had changed in the piece's working folder, and has been moved to %.300q there", f.to.path(f.entry), kept)
+	}
 	if errors.Is(err, errTaken) || isGone(err) {
 		return errTaken
 	} else if err != nil {
-		return fmt.Errorf("it has changed there, and cannot be moved aside (%s): give this job another dir", bare(err).Error())
+		return fmt.Errorf("the file of that name must be kept, and cannot be moved aside (%s)", bare(err).Error())
 	}
-	r.troubles.setAside(fmt.Sprintf("%.200q had changed in the piece's working folder, and has been moved to %.300q there", f.to.path(f.entry), kept))
+	r.troubles.note(note)
 	return nil
+}
+
+// move takes a judged version out of the tree.
+func (t *tree) move(name string, judged *wire.CopyFrame_Entry, root *os.Root, kept string) error {
+	if err := root.MkdirAll(path.Dir(kept), 0o777); err != nil {
+		return err
+	}
+	from, err := t.root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := root.Open(path.Dir(kept))
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	if err := t.check(name, judged); err != nil {
+		return err
+	} else if err := unix.Renameat(int(from.Fd()), path.Base(name), int(to.Fd()), path.Base(kept)); err != nil {
+		return err
+	}
+	return synced(to)
 }

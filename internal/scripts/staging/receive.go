@@ -206,7 +206,9 @@ func (r *receiver) place(index uint32, offers chan<- offer) error {
 
 func (r *receiver) openTrees(top *wire.CopyFrame_Entry) (err error) {
 	named, folder := r.Order.Paths[top.Path], modeOf(top).IsDir()
-	if r.trees[top.Path], err = r.openTree(r.Dir, named, modeOf(top), true); err != nil {
+	if err := r.checkLink(named); err != nil {
+		return r.unopened(named).blame("write", top, err)
+	} else if r.trees[top.Path], err = r.openTree(r.Dir, named, modeOf(top), true); err != nil {
 		return r.trees[top.Path].blame("write", top, err)
 	}
 	if folder {

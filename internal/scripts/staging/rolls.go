@@ -151,7 +151,6 @@ func (s *sender) answer(roll *wire.CopyFrame_Roll) (*wire.CopyFrame_Roll, error)
 }
 
 // confirm reports whether an entry is still what the receiver has of it. Where its times cannot say, its bytes do.
-// A result may have grown since it was read, as a log does that other jobs share.
 func (s *sender) confirm(call *wire.CopyFrame_Roll_Call) bool {
 	e := s.list.entries[call.Entry]
 	from := s.trees[e.Path]
@@ -159,8 +158,7 @@ func (s *sender) confirm(call *wire.CopyFrame_Roll_Call) bool {
 	if err != nil || isVersion(info, e) {
 		return err == nil
 	}
-	grown := s.Order.Results && e.Size > 0 && info.Mode().IsRegular() && info.Size() > e.Size && s.ledger.awaitedBy(from.path(e)) != nil
-	if !grown && !looksUnwritten(info, e) {
+	if !s.mayBeAsListed(info, e) {
 		return false
 	}
 	sum, err := s.sumOf(from, from.name(e), e)

@@ -93,7 +93,7 @@ func (s *sender) leaveChanged(e *wire.CopyFrame_Entry) {
 	switch {
 	case !s.Order.Results:
 		s.troubles.change(from, e, !gone) // If it has gone, it may be under another name.
-	case !gone && s.ledger.awaitedBy(from.path(e)) == nil:
+	case !gone && !s.leavesToAnother(from.path(e)):
 		s.incomplete.Store(true)
 		s.troubles.change(from, e, true)
 	}
@@ -147,6 +147,13 @@ func (s *sender) serve(c *conn, requests <-chan request) error {
 	}
 }
 
+// mayBeAsListed allows for a result that has grown, as a table does to which other jobs add their rows.
+func (s *sender) mayBeAsListed(info fs.FileInfo, e *wire.CopyFrame_Entry) bool {
+	now := entryOf(info)
+	return looksUnwritten(info, e) ||
+		s.Order.Results && e.Size > 0 && now.Inode == e.Inode && now.Size > e.Size && s.awaitedBy(s.trees[e.Path].path(e)) != nil
+}
+
 // readBlock gives up early on a file that is being written. It is the roll that shows that one was not.
 func (s *sender) readBlock(source *reader, r request, buffer []byte) (*wire.CopyFrame_Block, []byte) {
 	entry := s.list.entries[r.entry]
@@ -156,7 +163,7 @@ func (s *sender) readBlock(source *reader, r request, buffer []byte) (*wire.Copy
 	if err == nil {
 		info, err = source.file.Stat()
 	}
-	if block.Changed = err != nil || !looksUnwritten(info, entry); block.Changed {
+	if block.Changed = err != nil || !s.mayBeAsListed(info, entry); block.Changed {
 		if _, told := s.dropped.LoadOrStore(r.entry, true); told {
 			return block, nil
 		} else if err == nil || errors.Is(err, io.EOF) || isGone(err) {

@@ -173,6 +173,7 @@ func (t *try) verdict() verdict {
 	_, broken := errors.AsType[brokenError](cause)
 	if report.Connected = false; !broken {
 		report.Finished, report.Trouble = true, strings.ToValidUTF8(cause.Error(), "?")
+		report.Others = t.troubles.fill(&wire.CopyReport{}).Others
 		_, report.Local = errors.AsType[localError](cause)
 		report.Missing = t.Order.Results && t.Order.Sends && errors.Is(cause, fs.ErrNotExist)
 	}
@@ -204,7 +205,7 @@ func (t *try) listen(listings chan<- *listing) error {
 				t.done.Store(report.Done)
 			}
 		case list != nil && t.over.Err() == nil:
-			if list.seen = append(list.seen, frame.Seen...); len(list.seen) > MostEntries {
+			if list.seen = append(list.seen, frame.Seen...); len(list.seen) > mostSeen {
 				t.end(errGarbled)
 			} else if err := list.add(frame.Entries...); err != nil {
 				t.end(err)

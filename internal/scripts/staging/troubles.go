@@ -20,9 +20,11 @@ type troubles struct {
 	count   int
 	// changed names a file for which another try may succeed.
 	changed string
-	// aside says where the first of asides changed files has been moved.
-	aside  string
-	asides int
+	// firstNote is the first of notes, which say what the job's owner should know although it is no trouble.
+	firstNote string
+	notes     int
+	// others has the jobs on whose open baselines something may rest.
+	others []uint64
 }
 
 // fail ends a try at inputs. The results that there are must come home all the same.
@@ -51,17 +53,28 @@ func (all *troubles) change(in *tree, e *wire.CopyFrame_Entry, matters bool) {
 	all.changed = in.path(e)
 }
 
-func (all *troubles) setAside(text string) {
+func (all *troubles) note(text string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.aside = cmp.Or(all.aside, text)
-	all.asides++
+	all.firstNote = cmp.Or(all.firstNote, text)
+	all.notes++
+}
+
+func (all *troubles) restOn(others []uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.others == nil {
+		all.others = others
+	}
 }
 
 // merge adds the other end's.
 func (all *troubles) merge(other *wire.CopyReport) {
 	if other.GetTrouble() != "" {
 		all.add(other.Trouble, other.Missing)
+	}
+	if all.restOn(other.GetOthers()); other.GetNote() != "" {
+		all.note(other.Note)
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -72,7 +85,7 @@ func (all *troubles) fill(report *wire.CopyReport) *wire.CopyReport {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	report.Trouble, report.Missing = firstOf(all.first, all.count), all.missing
-	report.Changed, report.Note = firstOf(all.changed, 1), firstOf(all.aside, all.asides)
+	report.Changed, report.Note, report.Others = firstOf(all.changed, 1), firstOf(all.firstNote, all.notes), all.others
 	return report
 }
 
