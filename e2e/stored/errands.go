@@ -102,6 +102,7 @@ func (s *stage) playStaging() {
 	s.submit("completed", job("travelled", "cp input result"))
 	returning := s.submit("running", job("returning", "until [ -e go ]; do sleep 0.1; done; date > result"))
 	s.run("drain", "reed1")
+	s.signal(syscall.SIGKILL, func(p folder.Process) bool { return strings.HasPrefix(p.Name(), "reed-agent-") })
 	check(os.WriteFile(filepath.Join(away, "go"), nil, 0o600))
 	s.awaitJob(returning, func(job *tuttiv1.Job) bool { return job.Summary.Staging.GetResults() })
 	leaving := s.submit("waiting", job("leaving", "cp input result"))

@@ -36,14 +36,13 @@ func openErrands(t *testing.T, prepare func(t *testing.T, path, place string) *f
 func TestErrandsOpenWhole(t *testing.T) {
 	ctx, f, notices := openErrands(t, unpack)
 	f.start(ctx, t, time.Until(f.Written))
+	// The copies go on at once, and fail since their folders are not in the fixture.
+	f.awaitFailedCopy(ctx, t, "returning", "its results are not all home")
+	f.awaitFailedCopy(ctx, t, "leaving", "its inputs could not be copied")
 	f.checkResumed(ctx, t)
 	checkUsage(ctx, t, f.client)
 	f.checkRetries(ctx, t)
 	f.checkNotices(ctx, t, notices)
-	// The copies are tried once a node can make them, and fail since their folders are not in the fixture.
-	f.run(t, "resume", "reed1")
-	f.awaitFailedCopy(ctx, t, "returning", "its results are not all home")
-	f.awaitFailedCopy(ctx, t, "leaving", "its inputs could not be copied")
 }
 
 func TestErrandsAreRestoredWhole(t *testing.T) {
@@ -83,10 +82,15 @@ func (f *fixture) awaitFailedCopy(ctx context.Context, t *testing.T, name, reaso
 	stored := f.jobs[i]
 	await(ctx, t, f.client, stored, func(s *tuttiv1.Summary) bool { return jobspec.Finished(s.State) })
 	f.jobs[i] = must(f.client.Peek(ctx, stored.Summary.Id))
+	delete(f.Then, stored.Summary.Id)
 	got := f.jobs[i].Summary
 	ranAgain := got.Start != stored.Summary.Start || got.NodeSeconds != stored.Summary.NodeSeconds
 	if got.State != tuttiv1.State_STATE_FAILED || !strings.Contains(got.Reason, reason) || ranAgain {
 		t.Errorf("%v\nhas become %v", stored.Summary, got)
+	}
+	// Listings leave out the part that only the owner may read.
+	if got.Reason = ""; got.Staging != nil {
+		got.Staging.Trouble = ""
 	}
 }
 
