@@ -20,7 +20,10 @@ func TestKnownUnreadPagesOfAStreamCountAgainstNobody(t *testing.T) {
 		client, url := g.http(g.user("ann", false), 1)
 		// A stream's messages each begin with a byte of flags and a length. Only the last has flags, and it carries any refusal.
 		envelope := make([]byte, 5)
-		response := must(client.Post(url+"/tutti.v1.Scheduler/Follow", "application/connect+proto", bytes.NewReader(bytes.Clone(envelope))))
+		response, err := client.Post(url+"/tutti.v1.Scheduler/Follow", "application/connect+proto", bytes.NewReader(bytes.Clone(envelope)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		if must(io.ReadFull(response.Body, envelope)); envelope[0] == 0 {
 			sent++
