@@ -456,6 +456,7 @@ func TestAJobThatHasLostItsBaselineReplacesOnlyWhatIsOlderThanItself(t *testing.
 // awaitTick returns once a change would give a file another ctime than it has.
 func awaitTick(t *testing.T, name string) {
 	before, err := os.Stat(name)
+	must(t, err)
 	other := t.TempDir()
 	for now := before; entryOf(now).Changed <= entryOf(before).Changed; must(t, err) {
 		fill(t, other, "clock", "tick")
