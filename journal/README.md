@@ -22,7 +22,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [partners from outside](partners-from-outside.md), [second reading](second-reading.md), [and that of format 8](second-reading-of-format-8.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md), [checking the new features](checking-the-new-features.md), [the last seeds](the-last-seeds.md), [what stays open](what-stays-open.md), [closing checks at format 8](closing-checks-format-8.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md), [figures before the last timing](figures-before-the-last-timing.md), [why the figures miss](why-the-figures-miss.md), [what the fixes cost](what-the-fixes-cost.md) |
 | What the corrections cost | [timing the corrections](timing-the-corrections.md), [timing format 8](timing-format-8.md), [figures of many commits](figures-of-many-commits.md) |
-| The code's shape | [checks side by side](checks-side-by-side.md), [tests apart](tests-apart.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md), [a manual that runs](a-manual-that-runs.md) |
+| The code's shape | [checks side by side](checks-side-by-side.md), [tests apart](tests-apart.md), [full runs](full-runs.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md), [a manual that runs](a-manual-that-runs.md) |
 
 [`bugs/`](bugs/) has an entry for each bug, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
 Those from 200 on were mostly caused by the fixes of earlier ones. The testers are models.

@@ -21,6 +21,10 @@ A failed test's site, working folder and Slurm cluster are now copied to `tutti-
 
 The first 309 tests that ran in this way, six at a time on four crowded cores, had one failure. That was [a real race](bugs/bug-stall-taken-for-an-absent-reader.md).
 
+The first full run took 22 minutes, where the last before it took 29. It failed `TestNoKeySkipsASchedulerThatIsBackOrOnlyAsksForAPause`, which passed 40 times of 40 by itself. Pausing its process
+for 0.7 s gives the same failure, since a client waits only 0.5 s for a scheduler that has been silent. That the run had such a stall is inferred. The tests that had run one by one had left the
+other packages nearly idle cores for their first minutes, and this change took that away. So those packages now run before `e2e`. The test is unchanged, and a stall of the host can still fail it.
+
 ## What is left
 
 Subtests still share their test's namespaces. Tests still sleep while a lease grows, and some strike as soon as a script has written a file, when its start may not be saved.

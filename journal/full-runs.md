@@ -1,0 +1,7 @@
+# Full runs of CI
+
+Each is of `.ci/run` on a fresh clone, on 32 cores, with no wait for a calm host.
+
+| Commit | Minutes | CPU-seconds that the host kept | Result |
+| --- | --- | --- | --- |
+| e1d997f1 | 22 | about 1,370 | Four tests failed. `TestBareCallsMakeOneJobOfAKey` and `TestAScriptRunsAsItsOwnerOrNotAtAll` met changes that had not been run against them. `TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent` ran a script twice. The client's test of keys is in [tests apart](tests-apart.md) |
