@@ -18,3 +18,14 @@ func TestPageFindsAFinishedJobByItsStateAlone(t *testing.T) {
 	p.search("state:failed" + kb.Enter)
 	p.awaitText("#job-title", failed)
 }
+
+func TestPageTakesAUserInAnyCaseAndAnIdBesideAFilter(t *testing.T) {
+	s := newSite(t)
+	anns := s.submitted(0, "-M ash -J fit --user ann --runtime 0s --wait")
+	own := s.submitted(0, "-M ash -J fit --runtime 0s --wait")
+	p := s.openPage()
+	p.search("user:ANN fit" + kb.Enter)
+	p.awaitText("#job-title", anns)
+	p.search("state:completed " + own + kb.Enter)
+	p.awaitText("#job-title", own)
+}

@@ -39,6 +39,8 @@ ID+NAME or ID+1 keeps it to one piece.`,
 		describe := func(job *tuttiv1.Summary) string {
 			if jobspec.Finished(job.State) {
 				return describeJob(job) + " (it has finished)"
+			} else if job.Staging.GetResults() {
+				return describeJob(job) + " (its scripts have ended)"
 			}
 			return describeJob(job) + "; sent " + jobspec.DescribeSignal(signal)
 		}

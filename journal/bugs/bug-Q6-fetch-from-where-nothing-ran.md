@@ -10,6 +10,6 @@
 
 **What failed.** The report proposed that a settlement copy nothing. Then `settle --as completed` would start dependents without results that had never come.
 
-**Test.** `TestResultsAreFetchedFromWhereTheJobRan`, `TestAJobThatNeverRanHasNothingToFetch` and `TestASettlementAfterARestoreStandsThoughTheResultsHaveGone`.
+**Test.** `TestResultsAreFetchedFromWhereTheJobRan`, `TestAJobThatNeverRanHasNothingToFetch`, `TestNothingIsFetchedFromAnAlternativeOnAGuess` and `TestASettlementAfterARestoreStandsThoughTheResultsHaveGone`.
 
-**Cost.** A few bytes for each piece of a staged job. For a job that ran since a backup, or before the upgrade, the place is not known and the last choice still stands for it.
+**Cost.** A few bytes for each piece of a staged job. For a job that ran since a backup, or before the upgrade, the place is not known. If it has alternatives nothing is copied, and its reason tells its owner to look in their folders.

@@ -24,7 +24,10 @@ func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), listingTimeout, errSilent)
 	defer cancel()
 	query, from := r.URL.Query(), time.Now().AddDate(0, 0, -finishedDays)
-	search := client.Search{Name: query.Get("name"), User: query.Get("user"), Since: float64(from.Unix()), ByRecorded: true}
+	search, user := client.Search{Name: query.Get("name"), Since: float64(from.Unix()), ByRecorded: true}, query.Get("user")
+	if user == s.client.User() { // Any other may have been typed in another case.
+		search.User = user
+	}
 	var last *tuttiv1.Summary
 	err := s.client.HistoryPages(ctx, search, func(page *tuttiv1.HistoryResponse) error {
 		for _, job := range page.Jobs {
@@ -43,8 +46,8 @@ func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		http.Error(w, "The search failed: "+err.Error()+".", http.StatusBadGateway)
-	case last == nil && search.User != "":
-		http.Error(w, fmt.Sprintf("In the last %d days, no job of %s's has had %s. Other users' were not searched.", finishedDays, search.User, sought), http.StatusNotFound)
+	case last == nil && user != "":
+		http.Error(w, fmt.Sprintf("In the last %d days, no job of %s's has had %s. Other users' were not searched.", finishedDays, user, sought), http.StatusNotFound)
 	case last == nil:
 		http.Error(w, fmt.Sprintf("The last %d days' history has no job with %s.", finishedDays, sought), http.StatusNotFound)
 	case query.Has("state"):

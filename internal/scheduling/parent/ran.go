@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,8 @@ import (
 )
 
 // A piece's results are where its script last ran. A later attempt may have chosen another cluster, and never begun there.
+
+var errPlaceUnknown = errors.New("it is not known which of its alternatives ran, so look in their folders")
 
 func ranAs(pieces []*tuttiv1.Piece) *tuttiv1.Ran {
 	ran := &tuttiv1.Ran{}
@@ -35,6 +38,7 @@ func (w *workflow) ranOf() []*tuttiv1.Ran {
 		unsaved := &tuttiv1.Ran{}
 		if jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 { // That was since a backup, or in format 8.
 			unsaved = ranAs(w.spec.Pieces)
+			unsaved.Guessed = slices.ContainsFunc(w.asked.Pieces, func(piece *tuttiv1.Piece) bool { return len(piece.Or) > 0 })
 		}
 		all = slices.Repeat([]*tuttiv1.Ran{unsaved}, len(w.spec.Pieces))
 	}
@@ -60,7 +64,8 @@ func (w *workflow) earlierRan() []*tuttiv1.Ran {
 // noteRan takes late word of a piece in the last attempt of a finished job.
 func noteRan(job *tuttiv1.Job, run *wire.RunStatus) {
 	if job.Ran != nil && begunScript(run) {
-		job.Ran[run.Piece].Alternatives = ranAs(job.Spec.Pieces).Alternatives
+		ran := job.Ran[run.Piece]
+		ran.Alternatives, ran.Guessed = ranAs(job.Spec.Pieces).Alternatives, false
 	}
 }
 

@@ -111,7 +111,11 @@ func (r *runner) beginResultsSoon(res *results) {
 		}
 		all, err := r.resultsOfJob(r.stored(res.row.Job))
 		if err != nil {
-			r.settleResults(res, err.Error(), tuttiv1.State_STATE_FAILED)
+			otherwise := tuttiv1.State_STATE_FAILED
+			if res.row.MayBeHome && errors.Is(err, errPlaceUnknown) { // Its owner has settled it, and nothing can be checked.
+				otherwise = res.row.State
+			}
+			r.settleResults(res, err.Error(), otherwise)
 			return
 		}
 		for i, result := range all {
@@ -133,6 +137,9 @@ type result struct {
 func (r *runner) resultsOfJob(job *tuttiv1.Job) (all []result, _ error) {
 	if !jobspec.HasResults(job.GetSpec()) || job.Ran != nil && !slices.ContainsFunc(job.Ran, hasRun) {
 		return nil, nil
+	}
+	if slices.ContainsFunc(job.Ran, (*tuttiv1.Ran).GetGuessed) {
+		return nil, errPlaceUnknown
 	}
 	asked, pieces := r.lastRuns(job)
 	if stowage.Unreadable(asked) {
@@ -197,7 +204,7 @@ func (r *runner) settleResults(res *results, trouble string, otherwise tuttiv1.S
 	switch {
 	case s.Staging.Trouble == "" && whole:
 		note("its results are home: "+units.FormatBytes(s.Staging.Bytes), "")
-	case s.Staging.Trouble != "" && s.State == tuttiv1.State_STATE_COMPLETED && res.withholds():
+	case s.Staging.Trouble != "" && s.State == tuttiv1.State_STATE_COMPLETED && res.withholds() && otherwise != s.State:
 		s.State, s.Reason = otherwise, "its run succeeded"
 	}
 	if res.withholds() {

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/lobby"
 )
 
 // staged has a piece on a and one on b, or else on c, each with a folder of its own and files to copy both ways.
@@ -257,4 +258,17 @@ func TestAJobThatCopiesItsResultsIsNotStopping(t *testing.T) {
 	if s := r.job().Summary; s.State != tuttiv1.State_STATE_RUNNING || s.Stops != 0 {
 		t.Errorf("after its run it is %v", s)
 	}
+}
+
+func TestNothingIsFetchedFromAnAlternativeOnAGuess(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.submit(staged())
+	r.wantCopies("/a /b /c", nil)
+	row := r.live[first].row
+	row.Ticket, row.Attempt = lobby.Restoration{}.Ticket(first, row.Ticket, row.Attempt, false, false), row.Attempt+1 // As a restore leaves it.
+	host{r.Parent}.Settle(first, tuttiv1.State_STATE_COMPLETED, "settled")
+	r.until(1)
+	r.wantCopies("", nil)
+	r.wantState(tuttiv1.State_STATE_COMPLETED, "it is not known which of its alternatives ran")
 }

@@ -67,6 +67,7 @@ function totals() {
   return [
     [format.number(sum((each) => each.total("busy"))), `of ${format.count(sum((each) => each.total("nodes")), "node")} busy`],
     ...(parent.current ? [[inState("running"), inState("running") === "1" ? "workflow running" : "workflows running"], [inState("promised"), "promised"], [inState("waiting"), "waiting"]] : []),
+    ...(parent.current && inState("unknown") !== "0" ? [[inState("unknown"), "unknown"]] : []),
   ].map(([figure, words]) => el("span", "", el("b", "", figure), ` ${words}`));
 }
 

@@ -109,9 +109,12 @@ export function renderQueue() {
   [...byId("head").children].forEach((cell, i) => (cell.ariaSort = i !== order.column ? null : order.sign > 0 ? "ascending" : "descending"));
 }
 
-const idSought = () => (ID.test(search.value.trim()) ? search.value.trim() : "");
-
 const FIELD = /(?:^|\s)(user|account|state):(\S*)/gi;
+
+function idSought() {
+  const rest = search.value.replace(FIELD, "").trim();
+  return ID.test(rest) ? rest : "";
+}
 
 const nameSought = () => search.value.replace(FIELD, "").trim().replace(/^name:/i, "");
 
