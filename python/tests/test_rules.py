@@ -134,13 +134,17 @@ def test_a_revoked_replica_is_sent_nothing(own_site: Site, tmp_path: Path) -> No
 def test_one_replicas_word_revokes_nobody(site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     credential, fetch = Path(shutil.copy(site.credential, tmp_path)), _site.Site._fetch
     forged = {"all": [{"group": 1, "replica": n, "generation": "9"} for n in (1, 2, 3)]}
+    witnesses: list[tuple[int, int]] = []
 
     def mislead(own: _site.Site, scheduler: Any, address: str, path: str) -> Any:
         witness, answer = fetch(own, scheduler, address, path)
+        witnesses.append(witness)
         return witness, forged if witness == (0, 1) else answer
 
     monkeypatch.setattr(_site.Site, "_fetch", mislead)
     with tutti.Client(credential, timeout=20) as client:
         parent = client._site.schedulers[0]
         client._site._hear_of_revoked(parent, parent.addresses[0], "r")
+        assert witnesses[0] == (0, 1)
+        assert len(witnesses) > 1
         client.cancel(client.submit(Piece("ash"), limit=60, held=True))
