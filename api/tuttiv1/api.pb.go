@@ -2777,7 +2777,9 @@ type Ran struct {
 	// Alternatives has that of every piece in that attempt. It is empty if the script never ran.
 	Alternatives []int32 `protobuf:"varint,1,rep,packed,name=alternatives,proto3" json:"alternatives,omitempty"`
 	// Cancelled says that the piece was then cancelled by itself.
-	Cancelled     bool `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled bool `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Guessed says that the job has alternatives, and that the record of which ran was lost in a restore, or is from format 8.
+	Guessed       bool `protobuf:"varint,3,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2822,6 +2824,13 @@ func (x *Ran) GetAlternatives() []int32 {
 func (x *Ran) GetCancelled() bool {
 	if x != nil {
 		return x.Cancelled
+	}
+	return false
+}
+
+func (x *Ran) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
 	}
 	return false
 }
@@ -8604,10 +8613,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"askedLimit\x120\n" +
 	"\tlast_runs\x18\xe0D \x03(\v2\x12.tutti.v1.PieceRunR\blastRuns\x12 \n" +
 	"\x03ran\x18\xa8- \x03(\v2\r.tutti.v1.RanR\x03ran\x12\x17\n" +
-	"\x06detail\x18\xa9- \x01(\tR\x06detail\"G\n" +
+	"\x06detail\x18\xa9- \x01(\tR\x06detail\"a\n" +
 	"\x03Ran\x12\"\n" +
 	"\falternatives\x18\x01 \x03(\x05R\falternatives\x12\x1c\n" +
-	"\tcancelled\x18\x02 \x01(\bR\tcancelled\"\x95\x04\n" +
+	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x18\n" +
+	"\aguessed\x18\x03 \x01(\bR\aguessed\"\x95\x04\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
