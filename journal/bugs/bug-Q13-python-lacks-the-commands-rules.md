@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_rules.py`.
 
-**Cost.** A replica may now list and describe other schedulers' jobs, as any user can. An `Update` of dependencies needs the schedulers on its path to answer. Unlike the commands, Python can be misled by a thief who has two replicas' credentials.
+**Cost.** A replica may now describe other schedulers' jobs, and list the parent's, as any user can. An `Update` of dependencies needs the schedulers on its path to answer. Unlike the commands, Python can be misled by a thief who has two replicas' credentials.

@@ -148,3 +148,15 @@ def test_one_replicas_word_revokes_nobody(site: Site, tmp_path: Path, monkeypatc
         assert witnesses[0] == (0, 1)
         assert len(witnesses) > 1
         client.cancel(client.submit(Piece("ash"), limit=60, held=True))
+
+
+def test_a_circle_through_a_singleton_is_refused(client: tutti.Client) -> None:
+    singleton = [{"kind": "KIND_SINGLETON"}]
+    plain = client.submit(Piece("ash"), limit=60, held=True)
+    earliest = client.submit(Piece("ash"), Piece("birch"), limit=60, name="chain", after_ok=[plain])
+    between = client.submit(Piece("ash"), Piece("birch"), limit=60, name="chain", held=True)
+    last = client.submit(Piece("ash"), Piece("birch"), limit=60, name="chain", after=singleton)
+    with pytest.raises(tutti.Refused, match="cannot end before it does"):
+        client.call("Update", plain, after={"after": [{"kind": "KIND_AFTER_OK", "job": last.id}]})
+    for job in last, between, earliest, plain:
+        client.cancel(job)

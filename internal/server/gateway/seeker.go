@@ -10,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 )
@@ -58,4 +59,9 @@ func asSeeker(r *http.Request, replica pki.Identity) pki.Identity {
 	return pki.Identity{User: seekerName, Admin: r.URL.Path == tuttiv1connect.SchedulerSubmitProcedure, Addr: replica.Addr}
 }
 
-var errOnlyRecall = connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential, but for a scheduler's recall of a key")
+// mayList lets a replica list only the parent's jobs, among which it looks for a singleton's namesakes.
+func (g *Gateway) mayList(ctx context.Context) bool {
+	return visitOf(ctx).caller.Addr.Replica == 0 || g.credential.Addr.Group == core.ParentGroup
+}
+
+var errOnlyRecall = connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential, but for a scheduler's search for a key or a cycle")

@@ -150,6 +150,9 @@ func (s service) Details(ctx context.Context, r *tuttiv1.DetailsRequest) (*tutti
 }
 
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
+	if !s.mayList(ctx) {
+		return nil, errOnlyRecall
+	}
 	if err := checkIDs(r.Ids, endpoint.MaxListedIDs); err != nil {
 		return nil, err
 	} else if len(r.Ids) > 0 {
