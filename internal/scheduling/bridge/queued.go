@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/text/units"
 )
 
 // Without a reservation, each pilot waits in Slurm's queue like any job of its owner's, and a running pilot is the hold.
@@ -180,7 +181,7 @@ func (b *book) stepUnclaimed(h *hold) {
 		return
 	}
 	for _, p := range h.pieces {
-		if p.row.Failures != 0 && p.atGate() {
+		if p.row.Failures != 0 && p.atGate() && !p.cameTooLate() {
 			p.row.Failures = 0
 			h.save()
 		}
@@ -193,6 +194,10 @@ func (b *book) stepUnclaimed(h *hold) {
 				b.suspect(h, t.node)
 			}
 			b.replaceLost(p, t.why)
+		} else if p.cameTooLate() {
+			way := core.Time(p.row.Arrived).Sub(p.job().Start).Round(time.Second)
+			p.row.WayToGate = int64(way)
+			b.replaceLost(p, fmt.Sprintf("its Slurm job %d took %s to come to the gate, which left too little of its time limit", p.job().ID, units.FormatDuration(way)))
 		} else if j := p.job(); j != nil && j.TooLong && j.Limit > p.leastLimit() {
 			b.deferPiece(p, fmt.Sprintf("Slurm would not start its job %d with so long a limit (%s)", j.ID, j.Reason)).row.Halvings++
 		} else if why := b.reasonToLeave(p); why != "" {
@@ -216,7 +221,7 @@ func (b *book) queueDue(p *piece) core.Time {
 	h, pt := p.hold, b.line.parts[p.hold.id.Job]
 	due, left := core.Time(max(p.row.NotBefore, h.row.Part.Begin)), core.Time(p.row.Left)
 	switch {
-	case pt == nil || p.row.Failures >= mostFailures:
+	case pt == nil || p.whyNoMore() != "":
 		return core.Never // Only the parent can say whether it still waits.
 	case p.row.Left == 0:
 		return due
@@ -264,7 +269,8 @@ func (b *book) deferPiece(p *piece, why string) *piece {
 	h, old, now := p.hold, p.row, int64(b.env.Now())
 	b.drop(p)
 	row := &rows.BridgeHold_Piece{
-		Token: b.newToken(), Status: &wire.RunStatus{Idle: int64(p.idle())}, Left: old.Left, QueuedFor: old.QueuedFor, Failures: old.Failures, Halvings: old.Halvings,
+		Token: b.newToken(), Status: &wire.RunStatus{Idle: int64(p.idle())}, Left: old.Left, QueuedFor: old.QueuedFor,
+		Failures: old.Failures, Halvings: old.Halvings, WayToGate: old.WayToGate,
 	}
 	if old.Arrived != 0 {
 		row.Left = now

@@ -16,6 +16,8 @@ import (
 const (
 	firstFailurePause, longestFailurePause = 10 * time.Second, 30 * time.Minute
 	mostFailures                           = 12
+	// A piece is given up once its pilots have idled for mostIdles times its max_idle, or that many hours if those are more.
+	mostIdles = 4
 	// A pilot that goes from the queue after blamelessWait is no failure. Its bridge may have been away for the night.
 	blamelessWait = 10 * time.Minute
 )
@@ -57,7 +59,34 @@ func (b *book) replaceLost(p *piece, why string) {
 
 // leastLimit is the shortest with which a queued pilot is of any use.
 func (p *piece) leastLimit() time.Duration {
-	return limitWith(p.hold.row.Part, p.hold.row.Part.Pieces[p.index], leastIdle)
+	return limitWith(p.hold.row.Part, p.hold.row.Part.Pieces[p.index], time.Duration(p.row.WayToGate)+leastIdle)
+}
+
+// cameTooLate reports whether a pilot's prolog and profile have left its job no time in which to agree a start.
+func (p *piece) cameTooLate() bool {
+	j, arrived := p.job(), core.Time(p.row.Arrived)
+	return arrived != 0 && j != nil && j.State == Running && !j.Booting &&
+		p.latestStart() < arrived.Add(saveTime+core.ArmAhead+stageTime(p.hold.row.Part))
+}
+
+// whyNoMore says why a deferred piece is to have no more pilots, or returns "".
+func (p *piece) whyNoMore() string {
+	h, spec := p.hold, p.hold.row.Part
+	var most time.Duration
+	if h.view != nil {
+		most = h.view.partitionOf(spec.Pieces[p.index]).MaxLimit
+	}
+	switch idle := p.idle(); {
+	case !p.deferred():
+	case p.row.Failures >= mostFailures:
+		return fmt.Sprintf("%d of its Slurm jobs in a row were lost on the way to the gate; at the last try, %s", mostFailures, h.row.Reason)
+	case p.row.Failures > 1 && most != 0 && p.leastLimit() > most && p.row.WayToGate != 0:
+		return fmt.Sprintf("its job needs %s to come to the gate and run, and the partition allows %s: shorten its time limit",
+			units.FormatDuration(p.leastLimit()), units.FormatDuration(most))
+	case idle >= mostIdles*max(time.Hour, maxIdleOf(spec)):
+		return fmt.Sprintf("its Slurm jobs have idled for %s in all, and never had nodes at the same time as their partners", units.FormatDuration(idle.Round(time.Minute)))
+	}
+	return ""
 }
 
 // lookAtRefusals returns the outlook of a part if Slurm will not have one of its pilots, or will not run it.
@@ -66,8 +95,8 @@ func (l *line) lookAtRefusals(spec *wire.Part, h *hold) (_ outlook, refused bool
 	for _, p := range h.pieces {
 		var why string
 		switch j := p.job(); {
-		case p.row.Failures >= mostFailures:
-			return outlook{refused: true, reason: fmt.Sprintf("%d of its Slurm jobs in a row did not come to the gate; at the last try, %s", mostFailures, h.row.Reason)}, true
+		case p.whyNoMore() != "":
+			return outlook{refused: true, reason: p.whyNoMore()}, true
 		case isRefusal(p.veto.err) || p.veto.lasted(vetoPatience):
 			why = p.veto.err.Error()
 		case p.veto.err != nil:

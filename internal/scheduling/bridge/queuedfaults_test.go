@@ -36,6 +36,50 @@ func TestAQueuedPilotHasItsTurnOnlyOnNodesThatSuitItsPiece(t *testing.T) {
 	}
 }
 
+// startPilots has Slurm start each of a queued part's at once, until the part is refused or some hours are over. Each takes a while to come to its gate.
+func startPilots(r *rig, part *wire.Part, way time.Duration, hours float64) (limits []time.Duration, last *wire.Quote) {
+	f := &flown{rig: r}
+	r.slurm.dislikes = func(s Submission) error {
+		limits = append(limits, s.MinLimit)
+		return nil
+	}
+	for ; !last.GetRefused() && r.env.Time < at(hours*3600); last = r.quote(part) {
+		f.silent = true
+		if h := r.book.find(part.Job, 0); h != nil && h.pieces[0].job() != nil {
+			p, j := h.pieces[0], r.slurm.job(h.pieces[0].job().ID)
+			if j.State < Running {
+				j.State, j.Size, j.Nodes, j.First, j.Start, j.End = Running, 2, []int32{0, 1}, "n0", r.env.Time, r.env.Time.Add(limits[len(limits)-1])
+			}
+			f.call, f.silent, f.dismissed, f.answer = &wire.PilotCall{Token: p.row.Token, Incarnation: 1, Ready: r.env.Time >= j.Start.Add(way)}, false, false, nil
+		}
+		f.pass(10)
+	}
+	return limits, last
+}
+
+func TestAPilotThatComesTooLateIsFollowedByALongerOneIfThatFits(t *testing.T) {
+	t.Parallel()
+	for most, fits := range map[time.Duration]bool{time.Hour: true, 2 * time.Minute: false} {
+		r := newRig(t)
+		r.slurm.state.Unprivileged, r.slurm.state.MaxLimit = true, most
+		r.until(20)
+		limits, last := startPilots(r, partOf(1000, 2), 65*time.Second, 0.25)
+		if fits && (last.Refused || limits[1] < limits[0]+time.Minute) || !fits && !(last.Refused && strings.Contains(last.Reason, "shorten")) {
+			t.Errorf("under %v its pilots needed %v, and the last quote is %v", most, limits, last)
+		}
+	}
+}
+
+func TestAPieceWhosePartnersNeverComeDoesNotIdleWithoutEnd(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.slurm.state.Unprivileged = true
+	r.until(20)
+	if _, last := startPilots(r, partOf(1000, 2), 0, 6); !last.Refused || r.env.Time < at(4*3600) {
+		t.Errorf("after %v its quote is %v", r.env.Time.Sub(zero), last)
+	}
+}
+
 func TestAQueuedPilotIsLeftWhileItsNodesBoot(t *testing.T) {
 	t.Parallel()
 	r := queued(t)

@@ -133,11 +133,12 @@ func (b *book) submitQueued(p *piece) errand {
 	spec, piece := h.row.Part, h.row.Part.Pieces[p.index]
 	s := jobFor(spec, piece)
 	s.Label, s.Group, s.Comment, s.Memory, s.Size, s.Ticket = p.key().label, spec.Gid, spec.Name, piece.Memory, v.least(piece), p.ticket()
-	needed, prolog := leastIdle, v.allowance(spec).prolog
+	way := time.Duration(p.row.WayToGate)
+	needed, prolog := leastIdle, max(way, v.allowance(spec).prolog)
 	if p.row.Left != 0 {
 		needed = min(maxIdleOf(spec), h.waitedBy(b.env.Now()))
 	}
-	wanted := max(leastIdle, (prolog+max(needed, maxIdleOf(spec)))>>p.row.Halvings)
+	wanted := max(way+leastIdle, (prolog+max(needed, maxIdleOf(spec)))>>p.row.Halvings)
 	s.MinLimit, s.Limit = limitWith(spec, piece, min(prolog+needed, wanted)), limitWith(spec, piece, wanted)
 	if most := v.partitionOf(piece).MaxLimit; most >= limitOf(spec, piece) {
 		s.MinLimit, s.Limit = min(s.MinLimit, most), min(s.Limit, most)

@@ -134,7 +134,7 @@ func (s *server) open(bridge *Bridge, dir string) (err error) {
 		return err
 	}
 	s.account = slurmcli.Account{
-		Name: strings.TrimSpace(string(name)), UID: os.Geteuid(), Partition: slurmcli.ProfilesPartition(),
+		Name: strings.TrimSpace(string(name)), UID: os.Geteuid(), Partitions: slurmcli.ProfilesPartitions(),
 		Commands: s.slurm.Commands, Program: program, AddressFile: filepath.Join(dir, bridge.Prefix+"addresses"),
 	}
 	if err := s.listen(bridge); err != nil {

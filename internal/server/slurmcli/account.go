@@ -37,8 +37,8 @@ type Account struct {
 	UID  int
 	// Commands, Program and AddressFile are the paths that a pilot needs.
 	Commands, Program, AddressFile string
-	// Partition is the one that its profile chooses, or "".
-	Partition string
+	// Partitions is the list that its profile gives sbatch, or "".
+	Partitions string
 }
 
 // UseLogin has a new client work through a login node, for one of Tutti's users.

@@ -96,6 +96,9 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd Command, er
 	if err = c.giveTo(&cmd, s); err != nil {
 		return cmd, err
 	}
+	if c.login != nil {
+		s.Partition = cmp.Or(s.Partition, config.partition) // The profile may name several.
+	}
 	if s.MinLimit != 0 {
 		cmd.Args = append(cmd.Args, fmt.Sprint("--time-min=", minutes(s.MinLimit)))
 	}
@@ -186,8 +189,8 @@ func slurmList(list string) string {
 // sbatch returns the command that submits a job which does nothing.
 func (c *Client) sbatch(label string, args ...string) Command {
 	args = append(args, "--parsable", "--job-name="+c.prefix+label, "--no-requeue", "--chdir=/", "--output=/dev/null")
-	if partition := c.ownPartition(); partition != "" {
-		args = append(args, "--partition="+partition)
+	if c.Partition != "" {
+		args = append(args, "--partition="+c.Partition)
 	}
 	return Command{Name: "sbatch", Args: args, Input: batchjob.EmptyScript, owner: c.keeper()}
 }

@@ -148,7 +148,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	all := readSettings(settings)
 	var partition record
 	var names []string
-	nodes, wanted := record{}, c.ownPartition()
+	nodes, wanted := record{}, c.ownPartition(partitions)
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
 		if nodes[r["PartitionName"]] = r["Nodes"]; isPublic(all, r) {

@@ -43,17 +43,20 @@ func (c *Client) environment(command string) []string {
 	return env
 }
 
-// ownPartition returns the bridge's, or "" for Slurm's default.
-func (c *Client) ownPartition() string {
+// ownPartition returns the bridge's, or "" for Slurm's default. Of several that a profile names, that is the default or else the first.
+func (c *Client) ownPartition(partitions string) string {
 	if c.login == nil || c.Partition != "" {
 		return c.Partition
 	}
 	account, _ := c.login.Account() // The next command fails too.
-	return account.Partition
+	named := strings.Split(account.Partitions, ",")
+	for line := range strings.Lines(partitions) {
+		if r := pairs(line); r["Default"] == "YES" && slices.Contains(named, r["PartitionName"]) {
+			return ""
+		}
+	}
+	return named[0]
 }
 
-// ProfilesPartition returns the first that the account's profile names, or "".
-func ProfilesPartition() string {
-	first, _, _ := strings.Cut(os.Getenv(partitionName), ",")
-	return first
-}
+// ProfilesPartitions returns the list that the account's profile gives sbatch, or "".
+func ProfilesPartitions() string { return os.Getenv(partitionName) }

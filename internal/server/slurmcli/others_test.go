@@ -26,3 +26,23 @@ func TestAPartitionThatForcesJobsToShareNodesIsNoUseToAPlainAccount(t *testing.T
 		}
 	}
 }
+
+// A partitionedLogin has a profile that names some partitions.
+type partitionedLogin struct {
+	cannedLogin
+	partitions string
+}
+
+func (l *partitionedLogin) Account() (*Account, error) {
+	return &Account{Partitions: l.partitions}, nil
+}
+
+func TestAProfileChoosesAPlainAccountsPartition(t *testing.T) {
+	t.Parallel()
+	for list, want := range map[string]string{"": "batch", "debug": "debug", "debug,batch": "batch", "debug,long": "debug"} {
+		c := &Client{login: &partitionedLogin{partitions: list}}
+		if got := parse(c, "", "PartitionName=debug Default=NO\n"+usualPartition).partition; got != want {
+			t.Errorf("with %q it is %s", list, got)
+		}
+	}
+}
