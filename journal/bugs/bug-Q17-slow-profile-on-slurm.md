@@ -12,4 +12,4 @@
 
 **Tests.** `TestBridgeRunsAWorkflowAtAnUntidyCentre`, whose script begins 0.2 s after T with a profile of 6 s.
 
-**Cost.** A pilot comes to its gate later by its profile's time, and gives up after 100 s. With a reservation, the lead time must cover that. What a profile leaves running is stopped by Slurm, and not by the watchdog.
+**Cost.** A pilot comes to its gate later by its profile's time, and gives up after 100 s. With a reservation, the lead time must cover that. A pilot that was queued before the upgrade runs the old program, and still has the bug (T74-4).
