@@ -638,7 +638,9 @@ type BridgeHold_Piece struct {
 	// Halvings is how often the time to wait at the gate has been halved, since Slurm would not start so long a job.
 	Halvings uint32 `protobuf:"varint,5607,opt,name=halvings,proto3" json:"halvings,omitempty"`
 	// LastWord is when any pilot was last heard, or a little before that.
-	LastWord      int64 `protobuf:"varint,5608,opt,name=last_word,json=lastWord,proto3" json:"last_word,omitempty"`
+	LastWord int64 `protobuf:"varint,5608,opt,name=last_word,json=lastWord,proto3" json:"last_word,omitempty"`
+	// WayToGate is how long the last pilot that came too late had had its nodes by then.
+	WayToGate     int64 `protobuf:"varint,5609,opt,name=way_to_gate,json=wayToGate,proto3" json:"way_to_gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *BridgeHold_Piece) GetLastWord() int64 {
 	return 0
 }
 
+func (x *BridgeHold_Piece) GetWayToGate() int64 {
+	if x != nil {
+		return x.WayToGate
+	}
+	return 0
+}
+
 // Queued marks a hold whose pilots wait in Slurm's queue. Its claims have no reservation.
 type BridgeHold_Queued struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -978,7 +987,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x99\x11\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xba\x11\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -1016,7 +1025,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xf4\x05\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x95\x06\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1046,7 +1055,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"not_before\x18\xe5+ \x01(\x03R\tnotBefore\x12\x1b\n" +
 	"\bfailures\x18\xe6+ \x01(\rR\bfailures\x12\x1b\n" +
 	"\bhalvings\x18\xe7+ \x01(\rR\bhalvings\x12\x1c\n" +
-	"\tlast_word\x18\xe8+ \x01(\x03R\blastWord\x1ah\n" +
+	"\tlast_word\x18\xe8+ \x01(\x03R\blastWord\x12\x1f\n" +
+	"\vway_to_gate\x18\xe9+ \x01(\x03R\twayToGate\x1ah\n" +
 	"\x06Queued\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12*\n" +
 	"\awaiting\x18\x02 \x01(\v2\x10.tutti.wire.PartR\awaiting\x12\x1c\n" +
