@@ -64,7 +64,7 @@ func TestAPilotThatComesTooLateIsFollowedByALongerOneIfThatFits(t *testing.T) {
 		r.slurm.state.Unprivileged, r.slurm.state.MaxLimit = true, most
 		r.until(20)
 		limits, last := startPilots(r, partOf(1000, 2), 65*time.Second, 0.25)
-		if fits && (last.Refused || limits[1] < limits[0]+time.Minute) || !fits && !(last.Refused && strings.Contains(last.Reason, "shorten")) {
+		if fits && (last.Refused || limits[1] < limits[0]+time.Minute) || !fits && (!last.Refused || !strings.Contains(last.Reason, "shorten")) {
 			t.Errorf("under %v its pilots needed %v, and the last quote is %v", most, limits, last)
 		}
 	}
