@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +39,23 @@ func TestAResultReplacesOnlyWhatHomeHadWhenItsJobBegan(t *testing.T) {
 		if got := s.read("restart/" + name); got != want {
 			t.Errorf("%s has %q, and not %q", name, got, want)
 		}
+	}
+}
+
+func TestAJobThatWasCancelledBeforeItRanHoldsNoInputsBack(t *testing.T) {
+	s := newSite(t)
+	settings := []string{"settings"}
+	check(t, os.WriteFile(s.work+"/settings", []byte("fresh\n"), 0o644))
+	blocker := s.spec(4, time.Hour, untilEnd)
+	blocker.Pieces[0].Cluster = "birch"
+	s.running(blocker)
+	never := s.submit(s.stagedOnBirch("a", "true", settings, settings)).Id
+	s.await(never, "its inputs", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "arrived") })
+	must(s.client.Cancel(s.ctx, never))(t)
+	s.finish(never, tuttiv1.State_STATE_CANCELLED)
+	s.touch("end")
+	for range 2 {
+		s.finish(s.submit(s.stagedOnBirch("a", "grep -q fresh settings && echo used > settings", settings, nil)).Id, tuttiv1.State_STATE_COMPLETED)
 	}
 }
 

@@ -423,6 +423,17 @@ func TestACancelledJobsFilesDoNotComeHomeWithAnothers(t *testing.T) {
 	holds(t, home, "out/a", "good", "out/b", "new")
 }
 
+func TestAChmodOfACancelledJobsFileDestroysNothing(t *testing.T) {
+	home, submit := newJobs(t)
+	submit("a", "", "out").starts().writes("out/a", "good").completes()
+	submit("a", "", "out").starts().writes("out/a", "half")
+	j := submit("a", "", "out").starts()
+	awaitTick(t, j.dir+"/out/a")
+	must(t, os.Chmod(j.dir+"/out/a", 0o640))
+	j.completes()
+	holds(t, home, "out/a", "half", "out/a+", "good")
+}
+
 func TestATableThatAnotherJobAddsToComesHomeAsItWasListed(t *testing.T) {
 	home, submit := newJobs(t)
 	submit("a", "", "table").starts()

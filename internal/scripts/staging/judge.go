@@ -114,15 +114,15 @@ func (f *incoming) hasTimeAndMode(umask fs.FileMode) bool {
 // judgeResult replaces what the piece's folder has had, and what was at home when the job's inputs were copied.
 // The second is kept too unless it is sure that the run has written the result.
 func (r *receiver) judgeResult(f *incoming, sum func() string) {
-	name, seen := f.to.path(f.entry), r.list.seen
+	name, seen, origin := f.to.path(f.entry), r.list.seen, f.entry.Origin
 	crossed := func() bool {
 		return slices.ContainsFunc(f.entry.Crossed, func(other []byte) bool { return string(other) == sum() })
 	}
 	unchanged := has(seen, untouched(name, f.found)) || !has(seen, surveyed) && f.found.Changed < r.Order.Submitted ||
 		f.found.Size <= mostSummed && has(seen, unwritten(name, f.found, sum()))
 	switch {
-	case unchanged && f.entry.Origin == wire.CopyFrame_ORIGIN_UNSPECIFIED, crossed():
-	case unchanged:
+	case unchanged && origin == wire.CopyFrame_ORIGIN_UNSPECIFIED, (origin != wire.CopyFrame_ORIGIN_TOUCHED || f.same) && crossed():
+	case unchanged, crossed():
 		f.action = displace
 	default:
 		f.action = beside
