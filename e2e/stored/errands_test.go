@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -83,6 +84,15 @@ func (f *fixture) awaitFailedCopy(ctx context.Context, t *testing.T, name, reaso
 	await(ctx, t, f.client, stored, func(s *tuttiv1.Summary) bool { return jobspec.Finished(s.State) })
 	f.jobs[i] = must(f.client.Peek(ctx, stored.Summary.Id))
 	delete(f.Then, stored.Summary.Id)
+	kept := proto.CloneOf(stored)
+	s := kept.Summary
+	s.State, s.Reason, s.Cause, s.Staging, s.Recorded = 0, "", 0, nil, 0
+	if slices.ContainsFunc(f.jobs[i].History, func(e *tuttiv1.Event) bool { return e.Text == "held after a restore" }) {
+		kept.Attempt++
+	}
+	if !holds(f.jobs[i], kept) {
+		t.Errorf("want %v\ngot %v", kept, f.jobs[i])
+	}
 	got := f.jobs[i].Summary
 	ranAgain := got.Start != stored.Summary.Start || got.NodeSeconds != stored.Summary.NodeSeconds
 	if got.State != tuttiv1.State_STATE_FAILED || !strings.Contains(got.Reason, reason) || ranAgain {
