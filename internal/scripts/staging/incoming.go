@@ -37,6 +37,7 @@ type incoming struct {
 	borrowed         big.Int
 	borrows          int64
 	sum, borrowedSum hash
+	summer           summer
 	// dropped is set if a block has not come, begun while there may be a partial file, and sealed once that is whole.
 	dropped, begun, sealed bool
 
@@ -138,14 +139,16 @@ func (f *incoming) count(block *wire.CopyFrame_Block) bool {
 	defer f.mu.Unlock()
 	f.dropped = f.dropped || block.Changed
 	if !f.dropped {
-		mix(&f.sum, block.Hash)
+		f.summer.add(block.Number, hash(block.Hash))
 	}
 	if block.Same && block.Number >= f.resumed && f.basis == f.to {
 		f.borrowed.SetBit(&f.borrowed, int(block.Number), 1)
 		f.borrows++
 		mix(&f.borrowedSum, block.Hash)
 	}
-	f.left--
+	if f.left--; f.left == 0 {
+		f.sum = f.summer.sum()
+	}
 	return f.left == 0
 }
 

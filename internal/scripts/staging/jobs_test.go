@@ -267,7 +267,9 @@ func TestAnInputThatNeverArrivedIsNotTakenForTheSourceOfAResult(t *testing.T) {
 	running := submit("a", "", "state").starts()
 	fill(t, home, "state", "by hand")
 	// This stands for a copy of inputs that was given up just before its roll.
-	sum := hashOf(0, []byte("by hand"))
+	var blocks summer
+	blocks.add(0, hashOf(0, []byte("by hand")))
+	sum := blocks.sum()
 	given := &ledger{End: submit("a", "state", "").rig(false).to}
 	places, _ := running.rig(true).to.places()
 	given.home = places.Home
@@ -535,6 +537,15 @@ func TestResultsDoNotFollowALinkThatHasMoved(t *testing.T) {
 	must(t, os.Remove(home+"/results"), os.Symlink(first, home+"/results"))
 	j.completes()
 	holds(t, first, "r", "first's")
+}
+
+func TestALargeInputThatIsLeftAloneIsKnownByItsSum(t *testing.T) {
+	home, submit := newJobs(t)
+	write(t, home, "restart", 40*blockSize+1, 0o644)
+	j := submit("a", "restart", "restart").starts()
+	must(t, os.Remove(home+"/restart"))
+	j.completes()
+	holds(t, home)
 }
 
 func TestOddNamesAndTimesArrive(t *testing.T) {

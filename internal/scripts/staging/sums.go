@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	stdhash "hash"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,8 +32,40 @@ func blockOf(buffer []byte, size, number int64) []byte {
 	return buffer[:min(blockSize, size-number*blockSize)]
 }
 
-// mix adds a block's hash to a file's sum, in any order.
-func mix(sum *hash, block []byte) { subtle.XORBytes(sum[:], sum[:], block) }
+// mix adds a block's hash to others', in any order. That serves only to notice a change within one try.
+func mix(all *hash, block []byte) { subtle.XORBytes(all[:], all[:], block) }
+
+// A summer makes a file's sum, which is the SHA-256 of its blocks' hashes in their order. It takes them in any.
+type summer struct {
+	state stdhash.Hash
+	next  int64
+	early map[int64]hash
+}
+
+func (s *summer) add(number int64, block hash) {
+	if number != s.next {
+		if s.early == nil {
+			s.early = map[int64]hash{}
+		}
+		s.early[number] = block
+		return
+	} else if s.state == nil {
+		s.state = sha256.New()
+	}
+	for more := true; more; block, more = s.early[s.next] {
+		s.state.Write(block[:])
+		delete(s.early, s.next)
+		s.next++
+	}
+}
+
+// sum is zero for an empty file.
+func (s *summer) sum() (sum hash) {
+	if s.state != nil {
+		s.state.Sum(sum[:0])
+	}
+	return sum
+}
 
 func sumOfLink(target []byte) hash { return hashOf(-1, target) }
 
@@ -45,31 +80,33 @@ func (t *try) sumOf(in *tree, name string, e *wire.CopyFrame_Entry) (sum hash, _
 	} else if !modeOf(e).IsRegular() {
 		return sum, errSpecial
 	}
-	var stripes errgroup.Group
+	var readers errgroup.Group
+	var taken atomic.Int64
+	var mu sync.Mutex
+	var all summer
 	blocks := blocksIn(e.Size)
-	sums := make([]hash, min(hashers, blocks))
-	for i := range int64(len(sums)) {
-		stripes.Go(func() error {
+	for range min(hashers, blocks) {
+		readers.Go(func() error {
 			var source reader
 			defer source.close()
-			buffer, count := make([]byte, min(blockSize, e.Size)), int64(len(sums))
-			for number := blocks * i / count; number < blocks*(i+1)/count && t.over.Err() == nil; number++ {
+			buffer := make([]byte, min(blockSize, e.Size))
+			for number := taken.Add(1) - 1; number < blocks && t.over.Err() == nil; number = taken.Add(1) - 1 {
 				data := blockOf(buffer, e.Size, number)
 				if err := source.read(in.root, name, number, data); err != nil {
+					taken.Store(blocks)
 					return err
 				}
 				block := hashOf(number, data)
-				mix(&sums[i], block[:])
+				mu.Lock()
+				all.add(number, block)
+				mu.Unlock()
 				t.steps.Add(1)
 			}
 			return t.over.Err()
 		})
 	}
-	err := stripes.Wait()
-	for _, part := range sums {
-		mix(&sum, part[:])
-	}
-	return sum, err
+	err := readers.Wait()
+	return all.sum(), err
 }
 
 // digestOf is short, since a baseline has one for each file.
