@@ -10,4 +10,4 @@
 
 **Test.** `test_each_option_is_placed_by_itself`, `TestOnlyNearScriptsTakeAnythingFromTheirSender` and `TestAClientThatWouldMisplaceAScriptIsRefused`.
 
-**Cost.** `Route` now sends the scripts back, so each crosses three times and not twice. There is no further round trip.
+**Cost.** `Route` now sends the scripts back, so each crosses three times and not twice. There is no further round trip. On a trial site, in three alternating runs, a submission from Python took 3.8 to 4.7 ms against 3.5 to 4.3 ms, and one with a script of 1 MB took 31 to 35 ms against 23 to 30 ms.
