@@ -35,7 +35,7 @@ It stays open until the job's results are home. That is how other copies know th
 | --- | --- | --- |
 | Q2 | 5 | A job in the folder of submission fails for its own file. Q3's fix keeps the bytes |
 | Q3 | 23 | An older version replaces a newer one at home |
-| Q4 | 16 | A version that only the piece's folder had is destroyed |
+| Q4 | 10 | A version that only the piece's folder had is destroyed |
 
 Two of 400 seeds found a real fault. An input that was recorded, and never named because its copy failed, made a later result look like its descendant. So that replaced an edit at home.
 
