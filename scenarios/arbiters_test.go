@@ -134,6 +134,24 @@ func TestAJobOfAWhollySilentClusterTakesItsAlternativeOnceItIsReleased(t *testin
 	})
 }
 
+func TestAJobOfAWhollySilentClusterRunsAgainOnceAMachineFindsNoReceipt(t *testing.T) {
+	for _, alternatives := range [][]trace.Piece{nil, {on("b", 1)}} {
+		withArbiters(t, 2, func(s *stage) {
+			piece := on("a", 1)
+			piece.Or = alternatives
+			s.send(0, limited(hour, job("j", "ann", minute, piece)))
+			s.RunUntil(30)
+			own := s.nodeOf("j", 0)
+			s.silence(trace.Die, own, 0)
+			s.silence(trace.Isolate, map[string]string{"a1": "a2", "a2": "a1"}[own], 16*minute)
+			s.RunUntil(16 * minute)
+			s.wantHeld("j", tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+			s.RunUntil(19 * minute)
+			s.finish(19*minute).wantRerun("j", 16*minute+30, 17*minute)
+		})
+	}
+}
+
 // The script completes unheard, and its fence is lifted with nobody there to look for its receipt.
 func TestTheFirstMachineToReturnLooksForReceiptsBeforeItTakesWork(t *testing.T) {
 	for _, pieces := range [][]trace.Piece{{on("a", 1)}, {on("a", 1), on("b", 1)}} {

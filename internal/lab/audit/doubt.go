@@ -62,17 +62,27 @@ func (h *history) checkOnce(v *Verdict, j *job) {
 }
 
 // checkDoubts checks that a job is settled only if it was held, or is not to be requeued and was out of touch.
-// A scheduler lifts its own hold only from a job that is not to be requeued, and has turned out not to have run.
+// A scheduler lifts its own hold only from a job that is not to be requeued, and has turned out not to have run,
+// or from one whose receipt nobody could look for.
 func (h *history) checkDoubts(v *Verdict, j *job) {
 	for _, u := range j.updates {
 		ran := func(a *attempt) bool { return a.firstStart < u.Replied-blur && !j.waived(a, u.Replied) }
 		switch {
 		case u.Settle != "" && u.Answer == record.OK && !u.WholeArray && !j.haltedIn(-never, u.Replied) && !h.outOfTouch(j, u):
 			v.blame(j, "was settled at %v, though its scheduler had not held it", moment(u.Replied))
+		case u.Halt && !*u.Held && h.awaitedASearch(j, u.Replied):
 		case u.Halt && !*u.Held && (!j.submit.NoRequeue || slices.ContainsFunc(j.attempts, ran)):
 			v.blame(j, "was released by its scheduler at %v, though it had run", moment(u.Replied))
 		}
 	}
+}
+
+// awaitedASearch reports whether, by some time, a job that may be requeued had completed no attempt, and
+// had one on a machine that fell silent. It is held while no other machine can say whether that left a receipt.
+func (h *history) awaitedASearch(j *job, by float64) bool {
+	past := slices.DeleteFunc(slices.Clone(j.attempts), func(a *attempt) bool { return a.firstStart >= by })
+	unheard := func(a *attempt) bool { return h.faults.on(a.runs...).during(a.firstStart-lag, by, silent, j.groups()) }
+	return !j.submit.NoRequeue && !slices.ContainsFunc(past, (*attempt).completed) && slices.ContainsFunc(past, unheard)
 }
 
 // outOfTouch reports whether a job that is not to be requeued may have been unknown for the node timeout as an update came.
