@@ -37,7 +37,7 @@ func (c *Child) silenceOf(j *job) *tuttiv1.Silence {
 		return nil
 	}
 	silence := jobspec.Unknown(run.Status, c.env.Now())
-	if silence == nil && !launched(run) {
+	if silence == nil && !launched(run) && !c.fleet.Launching(run) {
 		// It may be running already, or may be cancelled or requeued before its agents hear.
 		return c.fleet.Unconfirmed(run)
 	}

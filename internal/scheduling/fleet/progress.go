@@ -25,6 +25,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	if state.Ran && s.began == 0 {
 		s.began = f.startTime(s, state)
 	}
+	s.launching = state.Phase == wire.ShareState_PHASE_WAITING
 	f.hearFrozen(s, state)
 	f.hearTurn(s, state)
 	f.hearStall(s, state)

@@ -21,13 +21,15 @@ type share struct {
 	// armed says that it has a window, and that its agent was last known to keep its nodes.
 	armed   bool
 	started bool
-	began   core.Time // when it did, if this leader has heard that
-	lease   int64     // as acknowledged
-	limit   int64     // the same
-	fixed   bool      // whether its watchdog takes no longer limit
-	frozen  bool
-	stalled core.Time // the last sign of life of a watchdog that has stalled, or zero
-	counted bool      // whether its nodes are in run.Take
+	// launching is set once its agent has said that it has the order to start.
+	launching bool
+	began     core.Time // when it did, if this leader has heard that
+	lease     int64     // as acknowledged
+	limit     int64     // the same
+	fixed     bool      // whether its watchdog takes no longer limit
+	frozen    bool
+	stalled   core.Time // the last sign of life of a watchdog that has stalled, or zero
+	counted   bool      // whether its nodes are in run.Take
 	// endpoint is set once a share of a run with a script is known to be running.
 	endpoint *wire.Endpoint
 

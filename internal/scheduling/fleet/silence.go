@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -293,6 +294,14 @@ func (s *share) vouchedFor() core.Time {
 		return s.lastHeard().Add(-agent.StallTold)
 	}
 	return s.lastHeard()
+}
+
+// Launching reports whether a run's start is only awaited from agents that are in touch and at work on it. That lasts
+// no longer than news of a start may take.
+func (f *Fleet) Launching(r *Run) bool {
+	unheard := func(s *share) bool { return s.unconfirmed() && (!s.launching || f.quietSince(s) != core.Never) }
+	young := f.env.Now().Sub(core.Time(r.row.Start)) < core.SilenceShown-core.MaxClockError
+	return r.Status.Started == 0 && r.Status.Silence == nil && !r.decided() && young && !slices.ContainsFunc(r.shares, unheard)
 }
 
 // Unconfirmed gives the nodes of a run that have not said whether they started it.

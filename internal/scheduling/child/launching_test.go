@@ -1,0 +1,53 @@
+package child
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// slowLaunch stands for watchdogs that take each order, and have yet to start its script.
+type slowLaunch struct {
+	agent.Scripts
+	news []*wire.ShareState
+}
+
+func (*slowLaunch) Adopt() []*wire.StartShare { return nil }
+func (*slowLaunch) Renew(*wire.Renewal)       {}
+
+func (s *slowLaunch) Start(order *wire.StartShare) {
+	s.news = append(s.news, &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_WAITING})
+}
+
+func (s *slowLaunch) News() (news []*wire.ShareState) {
+	news, s.news = s.news, nil
+	return news
+}
+
+func TestAJobWhoseAgentIsLaunchingItIsUnknownOnlyOnceThatIsOverdue(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.Disconnected(agentPeer)
+	r.agent = agent.New(r.agentHost, r.cluster, 1, &slowLaunch{})
+	r.Connected(agentPeer)
+	r.agent.Connected(core.Peer{Group: 1})
+	r.settle()
+	job := spec("u", 1, 100, 0)
+	job.Pieces[0].Script = &tuttiv1.Script{Text: "true"}
+	submitted := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: job})
+	want := func(at float64, state tuttiv1.State) {
+		t.Helper()
+		r.until(at)
+		id := submitted.Response.(*tuttiv1.SubmitResponse).Job.Id
+		if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary; got.State != state {
+			t.Errorf("after %v s it is %v", at, got)
+		}
+	}
+	r.settle()
+	want(2, tuttiv1.State_STATE_PENDING)
+	want(core.SilenceShown.Seconds(), tuttiv1.State_STATE_UNKNOWN)
+}
