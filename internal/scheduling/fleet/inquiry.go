@@ -93,7 +93,7 @@ func retried(end *wire.ShareState) *wire.ShareState {
 }
 
 // jury picks other agents that are in service, with nodes like the share's if there are any.
-// They lie far apart, since neighbours share their faults.
+// They lie far apart, since neighbours share their faults. Slices that are known to run no script say nothing of the job.
 func (f *Fleet) jury(s *share) (jury []*peer) {
 	lots, own := f.pool.order, f.pool.nodes[s.row.Nodes[0]].bin.lot
 	for lot := 0; lot < len(lots) && jury == nil; lot++ {
@@ -101,7 +101,8 @@ func (f *Fleet) jury(s *share) (jury []*peer) {
 		for at, left := uint32(f.env.Random())/2, len(nodes); left > 0 && len(jury) < jurySize; at++ {
 			n := nodes[int(at)%len(nodes)]
 			left--
-			if p := &f.agents[f.agentOf(n)-1]; p != s.agent && p.state == present && f.pool.nodes[n].drained == "" && !slices.Contains(jury, p) {
+			p := &f.agents[f.agentOf(n)-1]
+			if p != s.agent && p.state == present && f.pool.nodes[n].drained == "" && !slices.Contains(jury, p) && (p.unconfined == "" || !f.isSlice(n)) {
 				jury, at, left = append(jury, p), at+uint32(len(nodes)/jurySize), len(nodes)
 			}
 		}
@@ -114,7 +115,12 @@ func (f *Fleet) askToRehearse(s *share, asked []*peer, timedOut func()) {
 	q := s.inquiry
 	q.awaited = asked
 	for _, p := range asked {
-		f.sendCheck(p, q.launch)
+		launch := q.launch
+		if own := f.cluster.Agents[p.number-1].Nodes; launch.GetSetting().GetSlices() != nil && !slices.ContainsFunc(own, func(n int) bool { return f.isSlice(int32(n)) }) {
+			launch = proto.CloneOf(launch)
+			launch.Setting.Slices = nil // There the job would have a whole machine.
+		}
+		f.sendCheck(p, launch)
 	}
 	if q.end != nil {
 		f.timers.Set(&q.timer, f.env.Now().Add(answersPatience), timedOut)
