@@ -24,3 +24,12 @@ func TestAnAccountThatIsNotFoundCostsATryAndAPauseButNotTheJob(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatCannotFindTheAccountDoesNotStandByForAJobWithAnotherTry(t *testing.T) {
+	r := newRig(t, "")
+	r.order.Task.User, r.order.Task.Script, r.order.Setting = "no-such-user", nil, &wire.Setting{Host: "127.0.0.1"}
+	r.scripts.Start(r.order)
+	if got := r.await(func(s *wire.ShareState) bool { return s.Ran || s.Ended != 0 }); got.Ran || !got.CostsTry {
+		t.Errorf("got %v", got)
+	}
+}

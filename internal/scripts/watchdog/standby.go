@@ -37,9 +37,12 @@ func standBy(spec *rows.WatchdogSpec) error {
 	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer cancel()
 	listener, endpoint, env, err := openEndpoint(spec)
-	if err != nil && order.Task.Script != nil {
+	switch _, mayPass := errors.AsType[lookupError](err); {
+	case err != nil && order.Task.Script != nil:
 		return err // Piece 0 could not learn of the trouble.
-	} else if err != nil {
+	case mayPass && !order.Task.NoRequeue:
+		return err // Another try may find the account, and steps here would fail the job.
+	case err != nil:
 		endpoint = &wire.Endpoint{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
 	word := &wire.ShareState{Endpoint: endpoint, Misfired: err != nil || findFolder(order) != nil}

@@ -41,7 +41,7 @@ func TestTasksRunAsTheOwner(t *testing.T) {
 
 func TestNodesAreKeptEvenIfTheyCanRunNoTasks(t *testing.T) {
 	r := newRig(t, "")
-	r.order.Task.User = "no-such-user"
+	r.order.Task.User, r.order.Task.NoRequeue = "no-such-user", true
 	if endpoint := r.standBy(); endpoint.Address != "" || !strings.Contains(endpoint.Trouble, "no account") {
 		t.Errorf("the endpoint is %v", endpoint)
 	}
