@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -150,4 +151,20 @@ func waitsFor(locks string, inode uint64) bool {
 	_, after, _ := strings.Cut(locks, ":"+strconv.FormatUint(inode, 10)+" 0 EOF\n")
 	next, _, _ := strings.Cut(after, "\n")
 	return strings.Contains(next, "->")
+}
+
+func TestKnownAPieceWithASlowProfileNeverStarts(t *testing.T) {
+	if !withProfile(t, "sleep 5") {
+		return
+	}
+	r := newRig(t, "true")
+	opens := Now().Add(8 * time.Second)
+	r.order.Task.Script.Login, r.order.Lease = true, int64(core.LeaseStep)
+	r.order.Window = &wire.Window{Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))}
+	r.scripts.Start(r.order)
+	var wrong error
+	if end := r.await(func(s *wire.ShareState) bool { return s.Ended != 0 }); !end.Ran {
+		wrong = errors.New("there was time for its profile before T: " + end.Detail)
+	}
+	knownbug.Expect(t, "Q17: a slow profile keeps a piece from starting", wrong)
 }
