@@ -1212,7 +1212,9 @@ type Chore struct {
 	// StartBy is that of an epilog's order.
 	StartBy int64 `protobuf:"varint,8,opt,name=start_by,json=startBy,proto3" json:"start_by,omitempty"`
 	// Begun marks an epilog that an earlier incarnation began. It is only awaited.
-	Begun         bool `protobuf:"varint,9,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun bool `protobuf:"varint,9,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Berth is that of a stage-in's order.
+	Berth         uint64 `protobuf:"fixed64,10,opt,name=berth,proto3" json:"berth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *Chore) GetBegun() bool {
 		return x.Begun
 	}
 	return false
+}
+
+func (x *Chore) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
 }
 
 // ChoreTime is how long a prolog or an epilog took to succeed.
@@ -4298,7 +4307,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"epilog_due\x18\b \x01(\bR\tepilogDueJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03J\x06\b\xcc\b\x10\xcd\bJ\x06\b\xcd\b\x10\xce\b\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
-	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xdc\x02\n" +
+	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xf2\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
@@ -4308,7 +4317,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05fence\x18\x06 \x01(\x03R\x05fence\x12\x12\n" +
 	"\x04boot\x18\a \x01(\tR\x04boot\x12\x19\n" +
 	"\bstart_by\x18\b \x01(\x03R\astartBy\x12\x14\n" +
-	"\x05begun\x18\t \x01(\bR\x05begun\"N\n" +
+	"\x05begun\x18\t \x01(\bR\x05begun\x12\x14\n" +
+	"\x05berth\x18\n" +
+	" \x01(\x06R\x05berth\"N\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_PROLOG\x10\x01\x12\x0e\n" +

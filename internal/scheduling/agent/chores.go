@@ -111,7 +111,9 @@ func (a *Agent) perform(chore *wire.Chore, nodes []*node, draw uint64, done func
 			continue
 		}
 		for _, n := range alike {
-			own := &wire.Chore{Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End, Fence: chore.Fence, StartBy: chore.StartBy}
+			own := &wire.Chore{
+				Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End, Fence: chore.Fence, StartBy: chore.StartBy, Berth: chore.Berth,
+			}
 			a.run(a.beginTask(own, []*node{n}, done))
 		}
 	}

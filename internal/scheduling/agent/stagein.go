@@ -34,7 +34,7 @@ func (a *Agent) stageIn(order *wire.PrepareNodes, nodes []*node) {
 	a.owe(order.Job, nodes)
 	a.setStep(nodes, staging)
 	for _, alike := range groupBy(nodes, func(n *node) int64 { return n.fence }) {
-		a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit, Fence: alike[0].fence}, alike, 0, a.endStage)
+		a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit, Fence: alike[0].fence, Berth: order.Berth}, alike, 0, a.endStage)
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	troubleFile = "trouble"
 	// awaitedFile marks a prolog whose end no agent has seen. In format 6 its record outlasted that.
 	awaitedFile = "awaited"
+	// stagedFile names the stage-in that has succeeded, until any other chore begins.
+	stagedFile = "staged"
 	// nodePrefix begins the name of a node's folder.
 	nodePrefix = "node-"
 )
@@ -184,6 +186,7 @@ func (c *Chores) Run(chore *wire.Chore, done func(trouble string)) {
 
 // runProgram leaves no record of a prolog or an epilog but its failure.
 func (c *Chores) runProgram(f folder, chore *wire.Chore) (words string) {
+	_ = os.Remove(f.path(stagedFile)) // There is most often none.
 	run, what := programRun{folder: folder(f.path(choreFolders[chore.Kind]))}, agent.EpilogFailed
 	if chore.Kind == wire.Chore_KIND_PROLOG {
 		what = agent.PrologFailed

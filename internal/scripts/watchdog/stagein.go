@@ -6,20 +6,35 @@ import (
 	"os"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/watch"
 	"tutti/internal/scripts/jobenv"
 )
 
 // stageIn runs a prepare command as a script with a watchdog of its own, and says what went wrong.
+// One that has succeeded is not repeated for the same start, though the agent has restarted since.
 func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore, fences <-chan int64) (trouble string) {
+	job, last := chore.Job, &wire.Chore{}
+	name := &wire.Chore{
+		Berth: chore.Berth, Boot: c.scripts.boot,
+		Job: &wire.StartShare{Job: job.Job, Attempt: job.Attempt, Setting: &wire.Setting{Nodes: job.Setting.GetNodes()}},
+	}
+	if chore.Berth != 0 && node.read(stagedFile, last) == nil && proto.Equal(last, name) {
+		return ""
+	}
+	_ = os.Remove(node.path(stagedFile)) // There may be none.
 	order := watch.StageOrder(chore, jobenv.OfStageIn(chore.Job, chore.Node, ownerOf(chore.Job.Task)), Now())
 	if _, slice := jobenv.NamingOf(order).CutSlice(chore.Node); slice > 0 && order.Setting.Slices != nil {
 		order.Setting.Slices.Numbers = []int32{int32(slice)}
 	} else {
 		order.Setting.Slices = nil
 	}
-	return c.scripts.runStageIn(ctx, node.path(choreFolders[chore.Kind]), chore, order, fences)
+	if trouble = c.scripts.runStageIn(ctx, node.path(choreFolders[chore.Kind]), chore, order, fences); trouble == "" {
+		_ = node.write(stagedFile, name, false) // Without it, the next agent runs the command again.
+	}
+	return trouble
 }
 
 // StageIn is that for a folder of its own, which it removes, and the variables of a batch system. Its receiver may be zero.
