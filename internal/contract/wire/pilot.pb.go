@@ -460,9 +460,10 @@ type Findings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Explained says that the pilot saw a node fail, or a preemption. Otherwise a loss may be anything that Slurm does to a job.
 	Explained bool `protobuf:"varint,1,opt,name=explained,proto3" json:"explained,omitempty"`
-	// Basis and exited_with_zero are as in a RunStatus.
+	// These three are as in a RunStatus.
 	Basis          Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
 	ExitedWithZero bool  `protobuf:"varint,3,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
+	FailedInDoubt  bool  `protobuf:"varint,6,opt,name=failed_in_doubt,json=failedInDoubt,proto3" json:"failed_in_doubt,omitempty"`
 	// Silent is a host list of the nodes whose guards have not said that they are empty. Each may have tasks of the job
 	// for as long after the end as lingers says. If the job was not swept, an empty list stands for all its nodes.
 	Silent        string `protobuf:"bytes,4,opt,name=silent,proto3" json:"silent,omitempty"`
@@ -518,6 +519,13 @@ func (x *Findings) GetBasis() Basis {
 func (x *Findings) GetExitedWithZero() bool {
 	if x != nil {
 		return x.ExitedWithZero
+	}
+	return false
+}
+
+func (x *Findings) GetFailedInDoubt() bool {
+	if x != nil {
+		return x.FailedInDoubt
 	}
 	return false
 }
@@ -811,11 +819,12 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05guard\x18\x11 \x01(\tR\x05guardJ\x04\b\x05\x10\x06\"7\n" +
 	"\aStaging\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
-	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xad\x01\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xd5\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
-	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
+	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12&\n" +
+	"\x0ffailed_in_doubt\x18\x06 \x01(\bR\rfailedInDoubt\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
 	"\alingers\x18\x05 \x01(\x03R\alingers\"\xb2\x03\n" +
 	"\vPilotOrders\x12,\n" +

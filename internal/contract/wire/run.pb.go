@@ -882,6 +882,9 @@ type End struct {
 	ExitCode      int32  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	CostsTry      bool   `protobuf:"varint,6,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	FailedInDoubt bool   `protobuf:"varint,7,opt,name=failed_in_doubt,json=failedInDoubt,proto3" json:"failed_in_doubt,omitempty"`
+	// Late says of a failure to start that the window had closed, with no other trouble.
+	Late          bool `protobuf:"varint,8,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +957,20 @@ func (x *End) GetDetail() string {
 func (x *End) GetCostsTry() bool {
 	if x != nil {
 		return x.CostsTry
+	}
+	return false
+}
+
+func (x *End) GetFailedInDoubt() bool {
+	if x != nil {
+		return x.FailedInDoubt
+	}
+	return false
+}
+
+func (x *End) GetLate() bool {
+	if x != nil {
+		return x.Late
 	}
 	return false
 }
@@ -1037,6 +1054,8 @@ type RunStatus struct {
 	Basis Basis `protobuf:"varint,45,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
 	// ExitedWithZero says of a loss that the script did so all the same: by itself, or in the grace of a preemption.
 	ExitedWithZero bool `protobuf:"varint,46,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
+	// FailedInDoubt says of a loss that the script failed by itself with exit_code, perhaps for a cut or for what befell a node.
+	FailedInDoubt bool `protobuf:"varint,47,opt,name=failed_in_doubt,json=failedInDoubt,proto3" json:"failed_in_doubt,omitempty"`
 	// Waiting says that the piece needs others, and that its script has not been told to begin.
 	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Ready is set for good once a piece with a readiness has been ready.
@@ -1363,6 +1382,13 @@ func (x *RunStatus) GetBasis() Basis {
 func (x *RunStatus) GetExitedWithZero() bool {
 	if x != nil {
 		return x.ExitedWithZero
+	}
+	return false
+}
+
+func (x *RunStatus) GetFailedInDoubt() bool {
+	if x != nil {
+		return x.FailedInDoubt
 	}
 	return false
 }
@@ -1779,14 +1805,16 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
 	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\x12 \n" +
 	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
-	"withSlices\"\xb0\x01\n" +
+	"withSlices\"\xec\x01\n" +
 	"\x03End\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x99\f\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\x12&\n" +
+	"\x0ffailed_in_doubt\x18\a \x01(\bR\rfailedInDoubt\x12\x12\n" +
+	"\x04late\x18\b \x01(\bR\x04late\"\xc1\f\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1827,7 +1855,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
 	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12'\n" +
 	"\x05basis\x18- \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
-	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12\x19\n" +
+	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12&\n" +
+	"\x0ffailed_in_doubt\x18/ \x01(\bR\rfailedInDoubt\x12\x19\n" +
 	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +
 	"\bready_at\x18\xbc\x05 \x01(\x03R\areadyAt\x12\x1a\n" +

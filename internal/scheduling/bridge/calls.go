@@ -110,6 +110,7 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 	}
 	ending.HeldUp, ending.WholePieces = share.HeldUp, slices.Clone(share.WholePieces[:min(len(share.WholePieces), jobspec.MaxPieces)])
 	ending.CutFrom = slices.Clone(share.CutFrom[:min(len(share.CutFrom), jobspec.MaxPieces)])
+	ending.FailedInDoubt = findings.GetFailedInDoubt()
 	ending.Basis, ending.ExitedWithZero, p.row.Explained = min(findings.GetBasis(), twoReadings), findings.GetExitedWithZero(), findings.GetExplained()
 	ending.ExitedWithZero = ending.ExitedWithZero || share.Output != "" && jobspec.ZeroInGrace(share) // Only a script has an output file.
 	if a.GetSwept() {

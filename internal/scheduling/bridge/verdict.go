@@ -139,6 +139,7 @@ func (b *book) judge(p *piece) {
 	}
 	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
 	status.Outcome, status.ExitCode, status.Detail, status.Basis = verdict.Outcome, verdict.ExitCode, verdict.Detail, verdict.Basis
+	status.FailedInDoubt = verdict.FailedInDoubt
 	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
 	status.HeldUp, status.WholePieces, status.CutFrom = ending.GetHeldUp(), ending.GetWholePieces(), ending.GetCutFrom()
 	status.Stopped, status.Released = cmp.Or(ending.GetStopped(), verdict.Stopped), verdict.Released

@@ -58,6 +58,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	switch {
 	case state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED:
 		late := s.row.Window != nil && !state.Rebooted && state.Ended >= s.row.Window.Closes
+		end.Late = late && !end.CostsTry
 		f.noteUnstarted(s, end, state.Detail == "" && !late)
 	case state.Killed && r.decided():
 		r.noteKilled(end.At)
@@ -114,7 +115,7 @@ func (f *Fleet) noteUnordered(s *share) {
 }
 
 func (f *Fleet) tooLate() *wire.End {
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, At: int64(f.env.Now()), Detail: agent.TooLate}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, At: int64(f.env.Now()), Detail: agent.TooLate, Late: true}
 }
 
 // miss ends a run that cannot start on all of its nodes.

@@ -10,7 +10,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -87,7 +86,7 @@ func (r *Run) cut() *wire.End {
 	if !r.row.Unreached {
 		return nil
 	}
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: jobspec.FailedInACut, CostsTry: true}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: jobspec.FailedInACut, CostsTry: true, FailedInDoubt: true}
 }
 
 // dateMiss returns a failure to start, which may be nil, as of when the run's work could have felt it.
@@ -97,7 +96,7 @@ func (r *Run) dateMiss(miss *wire.End) *wire.End {
 	case miss == nil || r.leased() || !r.row.Scripted:
 	case outcome == wire.Outcome_OUTCOME_COMPLETED:
 		return miss
-	case outcome == wire.Outcome_OUTCOME_FAILED && miss.Detail == agent.TooLate:
+	case outcome == wire.Outcome_OUTCOME_FAILED && miss.Late:
 		return dated(miss, r.row.Start+int64(usualLaunch+jobspec.Simultaneous))
 	}
 	return dated(miss, r.row.Start-int64(core.ArmAhead))
@@ -131,6 +130,7 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	row, wasLost := r.row, jobspec.Lost(status.Outcome)
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
 	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
+	status.FailedInDoubt = cause.FailedInDoubt
 	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && r.exitedWithZero()
 	if status.Untold = row.ReceiptUnknown && jobspec.Lost(cause.Outcome) && !status.ScriptUnstarted; status.Untold {
 		status.Detail += ", and no machine could read its folder to see whether it had completed"
@@ -180,7 +180,7 @@ func (r *Run) basis(cause *wire.End) wire.Basis {
 	if jobspec.Lost(cause.Outcome) && (r.row.Traceless || slices.ContainsFunc(r.lost, unheard)) {
 		return wire.Basis_BASIS_SILENCE
 	}
-	if cause.Detail == jobspec.FailedInACut {
+	if cause.FailedInDoubt {
 		return wire.Basis_BASIS_TWO_READINGS
 	}
 	return wire.Basis_BASIS_UNSPECIFIED

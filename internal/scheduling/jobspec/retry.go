@@ -25,9 +25,9 @@ const (
 // FailedInACut is the detail of a failure that may be the script's own, or the network's.
 const FailedInACut = "its script failed while its nodes were cut off from each other"
 
-// HasFailed reports whether a run came to a failure by itself, even if a cut puts that in doubt.
+// HasFailed reports whether a run came to a failure by itself, even if a cut or a fault of a node puts that in doubt.
 func HasFailed(run *wire.RunStatus) bool {
-	return run.GetOutcome() == wire.Outcome_OUTCOME_FAILED && !run.Released || run.GetDetail() == FailedInACut
+	return run.GetOutcome() == wire.Outcome_OUTCOME_FAILED && !run.Released || run.GetFailedInDoubt()
 }
 
 // RetriesOf returns how often a job may be tried again for its retry_on.

@@ -2,7 +2,6 @@ package parent
 
 import (
 	"slices"
-	"strings"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -11,8 +10,7 @@ import (
 // retry takes the verdict on an attempt that has ended, and reports whether the workflow's retry_on newly asks for another.
 // One whose work has exited with 0 is not repeated for a service's failure.
 func (r *runner) retry(w *workflow, attempt uint32, runs []*wire.RunStatus, v verdict) bool {
-	failed := v.outcome == wire.Outcome_OUTCOME_FAILED || v.doubt != "" || v.run.GetDetail() == jobspec.FailedInACut ||
-		strings.HasPrefix(v.run.GetDetail(), jobspec.FailedAfter(v.run.GetExitCode(), ""))
+	failed := v.outcome == wire.Outcome_OUTCOME_FAILED || v.doubt != "" || v.run.GetFailedInDoubt()
 	if !failed || every(r.resultsOf(w, runs), jobspec.ExitedWithZero) || slices.ContainsFunc(runs, jobspec.CancelledThere) {
 		return false
 	}
