@@ -20,4 +20,6 @@ Model testers showed three reruns of jobs whose receipts could be read ([Q19](bu
 **What it costs.** A job whose whole cluster is silent is held, and takes its alternative only when it is released. [T28-7](bugs/bug-T28-7-workflow-skips-the-receipt.md) had traded the other way.
 A job in a folder that no other machine has costs a look on up to 1,024 machines. In the usual case the fence is lifted 0.5 s and one look after it has passed.
 
+**The audit** blamed any scheduler that lifted its own hold from a job that had run. It now allows that if the job may be requeued, had a silent machine, and has completed no attempt.
+
 **A wrong guess.** We expected the late search, which kept returning machines from work, to be needed still. A held job cannot start on them, so it went.

@@ -7,6 +7,7 @@
 **Cause.** Any piece with a failed outcome within 0.25 s of the first counted. A partner that is stopped for a failure has that outcome too, and is stopped within milliseconds.
 
 **Fix.** Only a piece for which `jobspec.HasFailed` holds counts, as for an ordinary job. That leaves out one that was told to stop.
+A failure that a cut or a node's fault puts in doubt was known by the words of its reason. It now has a field, `failed_in_doubt`, and so has an order that came too late.
 
 **Test.** `TestTheExitOfAPieceThatWasToldToStopIsNotRetried`.
 

@@ -12,4 +12,4 @@
 
 **Test.** `TestAnAccountThatIsNotFoundCostsATryAndAPauseButNotTheJob`.
 
-**What it costs, and what stays.** A job whose account is really missing is held after about 20 s, where it failed at once. So are the jobs that are tried in a longer outage. If only a job's other nodes miss the account for over 3 s, its steps there still fail.
+**What it costs, and what stays.** A job whose account is really missing is held after about 20 s, where it failed at once. So are the jobs that are tried in a longer outage. A job's other nodes need the account too now, unless it has `no_requeue`.
