@@ -120,7 +120,7 @@ func (s *guardedScripts) findings() *wire.Findings {
 	if s.told == nil {
 		return found
 	}
-	found.FailedInDoubt = s.failedAfter() != "" && s.loss == "" && s.told.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE
+	found.FailedInDoubt = s.failedAfter() != "" && s.told.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE
 	found.ExitedWithZero = jobspec.Lost(s.told.Outcome) && s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED
 	if nodes, lastWord := s.roll.without(s.guards.said[sweepWord]); nodes != nil {
 		found.Silent, found.Lingers = hostlist.Compress(nodes), max(1, int64(lastWord.Add(time.Duration(s.ticket.NodeTimeout)+quietTime))-s.told.Ended)
