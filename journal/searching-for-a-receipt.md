@@ -23,3 +23,5 @@ A job in a folder that no other machine has costs a look on up to 1,024 machines
 **The audit** blamed any scheduler that lifted its own hold from a job that had run. It now allows that if the job may be requeued, had a silent machine, and has completed no attempt.
 
 **A wrong guess.** We expected the late search, which kept returning machines from work, to be needed still. A held job cannot start on them, so it went.
+
+**A bug that this caused.** A look counted only a receipt with the share's own id inside, and a pilot's has another. So a completed workflow on Slurm ran again. An existing test on real Slurm showed it before the release.

@@ -271,10 +271,10 @@ func printFinding(path string, blank *wire.Receipt) error {
 		answer.Exit, err = readReceipt(dir, filepath.Base(path))
 		same, _ := jobenv.IsAmong(dir.Name(), []*tuttiv1.FileIdentity{cmp.Or(blank.Folder, &tuttiv1.FileIdentity{})})
 		switch {
-		case answer.Exit.GetShare() == blank.Share:
+		case answer.Exit != nil:
 			answer.Finding = wire.Finding_FINDING_FOUND
 		case same || blank.Folder == nil:
-			answer.Finding, answer.Exit = wire.Finding_FINDING_NONE, nil
+			answer.Finding = wire.Finding_FINDING_NONE
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {

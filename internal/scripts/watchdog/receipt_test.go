@@ -13,8 +13,7 @@ import (
 func TestALookSaysWhetherItHasReadTheScriptsOwnFolder(t *testing.T) {
 	r := newRig(t, "true")
 	end := r.run(wire.Outcome_OUTCOME_COMPLETED)
-	r.order.Share++ // Its watchdog may yet leave a receipt of its own.
-	end.Share++
+	r.order.Share++ // As a pilot's, this receipt is not named for the share whose exit it has.
 	loop := filepath.Join(t.TempDir(), "loop")
 	if err := os.Symlink(loop, loop); err != nil {
 		t.Fatal(err)
