@@ -58,14 +58,25 @@ func TestUsersAreKeptApart(t *testing.T) {
 
 func TestAScriptRunsAsItsOwnerOrNotAtAll(t *testing.T) {
 	s := newSite(t)
-	run := func(user, script string, want tuttiv1.State) {
+	submit := func(user, script string) uint64 {
 		spec := s.spec(1, time.Minute, script, script)
 		for _, piece := range spec.Pieces {
 			piece.Script.Dir, piece.Script.Output = "/", os.DevNull
 		}
-		s.finish(must(s.as(user).Submit(s.ctx, spec))(t).Id, want)
+		return must(s.as(user).Submit(s.ctx, spec))(t).Id
 	}
-	run("no-such-account", "true", tuttiv1.State_STATE_FAILED)
+	run := func(user, script string, want tuttiv1.State) { s.finish(submit(user, script), want) }
+	held := s.await(submit("no-such-account", "true"), "held", func(job *tuttiv1.Job) bool {
+		return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	})
+	if !strings.Contains(held.Summary.Reason, `no account named "no-such-account"`) {
+		t.Errorf("its reason is %q", held.Summary.Reason)
+	}
+	for _, event := range held.History {
+		if strings.HasPrefix(event.Text, "started") || strings.HasPrefix(event.Text, "requeued") && !strings.Contains(event.Text, "did not start") {
+			t.Errorf("with no account, it has %v", event)
+		}
+	}
 	if os.Geteuid() == 0 {
 		run("nobody", `[ "$(id -un)" = nobody ]`, tuttiv1.State_STATE_COMPLETED)
 	} else {
