@@ -6,10 +6,10 @@
 
 **Cause.** Questions wait a second for word of a start, and any start that was still unconfirmed then counted as a silence.
 
-**Fix.** While each agent that has yet to confirm has said that it has the order, and is in touch, the job is `pending` with the reason "it is starting". That ends before the 5 s which news of a start may take.
+**Fix.** Questions go on waiting while each agent that has yet to confirm has said that it has the order, and is in touch. That ends within 5 s of the order.
 
-**What went wrong on the way.** We thought of having questions wait for the whole window. One hung node would then have delayed every listing by 4 s.
+**What went wrong on the way.** We first answered `pending`, to keep listings quick. But the script may already be running on its first node, and the outside check rightly calls that a wrong answer.
 
 **Test.** `TestAJobWhoseAgentIsLaunchingItIsUnknownOnlyOnceThatIsOverdue`.
 
-**What it costs, and what stays.** An array counts such a task as running, as it already did for the first second.
+**What it costs, and what stays.** A launch that hangs delays a listing of its job by up to 4 s, and not 1 s. An array counts such a task as running, as it did for the first second.

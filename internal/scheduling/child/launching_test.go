@@ -39,15 +39,14 @@ func TestAJobWhoseAgentIsLaunchingItIsUnknownOnlyOnceThatIsOverdue(t *testing.T)
 	job := spec("u", 1, 100, 0)
 	job.Pieces[0].Script = &tuttiv1.Script{Text: "true"}
 	submitted := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: job})
-	want := func(at float64, state tuttiv1.State) {
-		t.Helper()
-		r.until(at)
-		id := submitted.Response.(*tuttiv1.SubmitResponse).Job.Id
-		if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary; got.State != state {
-			t.Errorf("after %v s it is %v", at, got)
-		}
-	}
 	r.settle()
-	want(2, tuttiv1.State_STATE_PENDING)
-	want(core.SilenceShown.Seconds(), tuttiv1.State_STATE_UNKNOWN)
+	r.until(2)
+	asked := coretest.Call(r.Child, "admin", &tuttiv1.GetRequest{Id: submitted.Response.(*tuttiv1.SubmitResponse).Job.Id})
+	if r.until(4); asked.Done {
+		t.Fatalf("within its window it is %v", asked.Response)
+	}
+	r.until(core.SilenceShown.Seconds())
+	if got, _ := asked.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_UNKNOWN {
+		t.Errorf("once its start is overdue, it is %v", got)
+	}
 }

@@ -126,7 +126,7 @@ func (c host) Tell(_ int, news *wire.JobNews) {
 // Silence is for an array, which does not wait for news of each task's launch.
 func (c host) Silence(id uint64) *tuttiv1.Silence {
 	j := c.jobs.get(id)
-	if run := c.runOf(j); run != nil && c.env.Now() < patienceEnds(j) {
+	if run := c.runOf(j); run != nil && c.isStarting(j, run) {
 		return nil
 	}
 	return c.silenceOf(j)

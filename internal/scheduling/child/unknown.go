@@ -13,8 +13,9 @@ import (
 // A job's state is unknown while it may have ended, or may never have started. Questions
 // wait for news that is about to come: of a launch, or of agents that are finding a new leader.
 
-// launchPatience is how long after a start is ordered they wait for its agents to confirm it.
-const launchPatience = time.Second
+// launchPatience is how long after a start is ordered they wait for its agents to confirm it. They wait
+// on for as long as those are known to be at work on it, which is looked at every launchPoll.
+const launchPatience, launchPoll = time.Second, 100 * time.Millisecond
 
 // askers are the questions that wait for news of a run.
 type askers struct {
@@ -37,7 +38,7 @@ func (c *Child) silenceOf(j *job) *tuttiv1.Silence {
 		return nil
 	}
 	silence := jobspec.Unknown(run.Status, c.env.Now())
-	if silence == nil && !launched(run) && !c.fleet.Launching(run) {
+	if silence == nil && !launched(run) {
 		// It may be running already, or may be cancelled or requeued before its agents hear.
 		return c.fleet.Unconfirmed(run)
 	}
@@ -47,7 +48,11 @@ func (c *Child) silenceOf(j *job) *tuttiv1.Silence {
 // awaitsNews reports whether a question about a job, which may be nil, should wait.
 func (c *Child) awaitsNews(j *job) bool {
 	run := c.runOf(j)
-	return run != nil && (run.Status.Silence.GetAwaited() || !launched(run) && c.env.Now() < patienceEnds(j))
+	return run != nil && (run.Status.Silence.GetAwaited() || !launched(run) && c.isStarting(j, run))
+}
+
+func (c *Child) isStarting(j *job, run *fleet.Run) bool {
+	return c.env.Now() < patienceEnds(j) || c.fleet.Launching(run)
 }
 
 // afterNews runs answer once this attempt of the job is no longer worth waiting for.
@@ -55,7 +60,15 @@ func (c *Child) afterNews(j *job, answer func()) {
 	o := c.occupancy.runs[j.runID()]
 	o.askers.answers = append(o.askers.answers, answer)
 	if len(o.askers.answers) == 1 && !o.run.Status.Silence.GetAwaited() {
-		c.timers.Set(&o.askers.timer, patienceEnds(j), o.askers.release)
+		c.timers.Set(&o.askers.timer, max(patienceEnds(j), c.env.Now()), func() { c.releaseUnlessLaunching(o) })
+	}
+}
+
+func (c *Child) releaseUnlessLaunching(o *occupant) {
+	if c.fleet.Launching(o.run) {
+		c.after(&o.askers.timer, launchPoll, func() { c.releaseUnlessLaunching(o) })
+	} else {
+		o.askers.release()
 	}
 }
 

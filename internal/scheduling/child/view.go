@@ -85,8 +85,6 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 			v.stopping, v.reason = true, "stopping, to be requeued: "+lobby.WhyRecalled(row.Ticket)
 		} else if run != nil && run.Preempted() {
 			v.stopping, v.reason = true, "stopping: it has been preempted"
-		} else if run != nil && c.fleet.Launching(run) {
-			v.state, v.run, v.reason = tuttiv1.State_STATE_PENDING, nil, "it is starting"
 		}
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case row.Preparation != nil:
