@@ -16,6 +16,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/watch"
+	"tutti/internal/scripts/jobenv"
 )
 
 // A script starts at the exec of its interpreter, and never after its window has closed. No look at the clock can see
@@ -46,7 +47,7 @@ func dieUnlessExecBy(at core.Time) error {
 // startsAtExec is false of a share that has its start before a wait of no known length: for other
 // pieces or, with no partner to be late for, for its owner's profile.
 func startsAtExec(order *wire.StartShare) bool {
-	return !standsBy(order) && !order.Task.Waits && (order.Lease != 0 || !order.Task.Script.Login && !order.Task.Script.Guest)
+	return !standsBy(order) && !order.Task.Waits && (jobenv.Pieces(order) > 1 || !order.Task.Script.Login && !order.Task.Script.Guest)
 }
 
 // hearLauncher returns the launcher's word once its pipe has closed, which exec does. It must come before the launcher is reaped.

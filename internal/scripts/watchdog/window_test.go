@@ -124,10 +124,20 @@ func TestAPieceWhoseProfileOutlastsItsWindowNeverBegins(t *testing.T) {
 		return
 	}
 	r := newRig(t, "echo >began")
+	r.order.Task.Sizes = []int32{1, 1}
 	r.order.Task.Script.Login, r.order.Lease, r.order.Window.Closes = true, int64(core.LeaseStep), int64(Now().Add(3*time.Second))
 	if end := r.run(wire.Outcome_OUTCOME_NOT_STARTED); end.Ran || r.file("began") != "" {
 		t.Errorf("got %v", end)
 	}
+}
+
+func TestAJobOfOnePieceMayHaveASlowProfileThoughTheParentPlansIt(t *testing.T) {
+	if !withProfile(t, "sleep 11") {
+		return
+	}
+	r := newRig(t, "true")
+	r.order.Task.Script.Login, r.order.Lease, r.order.Window.Closes = true, int64(time.Hour), int64(Now().Add(10*time.Second))
+	r.run(wire.Outcome_OUTCOME_COMPLETED)
 }
 
 func TestAProgramThatIsSlowToOpenKeepsToItsTimes(t *testing.T) {
@@ -159,7 +169,7 @@ func TestKnownAPieceWithASlowProfileNeverStarts(t *testing.T) {
 	}
 	r := newRig(t, "true")
 	opens := Now().Add(8 * time.Second)
-	r.order.Task.Script.Login, r.order.Lease = true, int64(core.LeaseStep)
+	r.order.Task.Script.Login, r.order.Lease, r.order.Task.Sizes = true, int64(core.LeaseStep), []int32{1, 1}
 	r.order.Window = &wire.Window{Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))}
 	r.scripts.Start(r.order)
 	var wrong error
