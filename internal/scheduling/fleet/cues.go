@@ -61,12 +61,17 @@ func (f *Fleet) sendStop(s *share) {
 // awaitsCue reports whether the run's present script needs other pieces, and has not been told to begin.
 func (r *Run) awaitsCue() bool { return r.Status.Waiting || r.Status.Changes.GetWaitsAgain() }
 
-// sendCues leaves out the shares that stand by for a script, which have nothing to wait for.
+// waitsForCue is true of a share that stands by for a script only if it must keep a warning until that has begun.
+func (s *share) waitsForCue() bool {
+	r := s.run
+	return r.row.Task.Waits && (s.row.Lead || !r.row.Scripted || r.script.GetWarning() != nil)
+}
+
 func (f *Fleet) sendCues(s *share) {
 	r := s.run
-	begin := r.row.Task.Waits && !r.awaitsCue() && !s.hasLeft()
-	if (begin || r.cancelled != nil) && (s.row.Lead || !r.row.Scripted) && s.mayStart() {
-		if begin {
+	begin, works := s.waitsForCue() && !r.awaitsCue() && !s.hasLeft(), s.row.Lead || !r.row.Scripted
+	if (begin || r.cancelled != nil && works) && s.mayStart() {
+		if begin && works {
 			f.sendPlaces(r) // Its script begins with those.
 		}
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: s.row.Id, Begin: begin, Cancelled: r.cancelled}}})

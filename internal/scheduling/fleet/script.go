@@ -23,7 +23,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}
 		order.Task.Warning, order.Task.Grace, order.Task.NoRequeue = r.script.Warning, task.Grace, task.NoRequeue
 		order.Task.Booked, order.Task.OnNodeLoss, order.Task.Account = task.Booked, task.OnNodeLoss, task.Account
-		order.Task.StopOrder = task.StopOrder
+		order.Task.StopOrder, order.Task.Waits = task.StopOrder, s.waitsForCue()
 		if first := s.row.Nodes[0]; f.pool.nodes[first].has[1] {
 			order.ForEpilog = f.describeJob(r.ID, task, []int32{first})
 			order.ForEpilog.Setting.Nodes, order.ForEpilog.Setting.Dir = r.Status.Nodes, r.script.Dir

@@ -80,7 +80,7 @@ func warningOf(task *wire.Task) *tuttiv1.Warning {
 
 // warn sends the warning of the limit if that is due, and returns when it next is.
 func (w *Watchdog) warn() core.Time {
-	waits := w.order.Task.Waits && !w.state.Begun && !w.standsBy()
+	waits := w.order.Task.Waits && !w.state.Begun
 	if !w.state.Ran || w.state.FrozenAt != 0 || w.warning == nil || waits {
 		return core.Never
 	}
