@@ -26,7 +26,12 @@ func TestTheRetryOfACancelledJobFindsWhatThatSavedInItsGrace(t *testing.T) {
 			must(s.client.Cancel(s.ctx, id))(t)
 			s.finish(id, tuttiv1.State_STATE_CANCELLED)
 			retry := must(s.client.Retry(s.ctx, id, 0))(t).Id
-			s.stays(2*time.Second, "the retry has not begun", func() bool { return must(s.client.Peek(s.ctx, retry))(t).Summary.Start == 0 })
+			waits := func() bool { return must(s.client.Peek(s.ctx, retry))(t).Summary.Start == 0 }
+			s.stays(2*time.Second, "the retry has not begun", waits)
+			must(s.client.Cancel(s.ctx, retry))(t)
+			s.finish(retry, tuttiv1.State_STATE_CANCELLED)
+			retry = must(s.client.Retry(s.ctx, retry, 0))(t).Id
+			s.stays(2*time.Second, "the retry of that has not begun", waits)
 			s.touch("save")
 			s.finish(retry, tuttiv1.State_STATE_COMPLETED)
 		})

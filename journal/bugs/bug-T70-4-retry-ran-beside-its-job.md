@@ -12,3 +12,6 @@
 have added one dependency at each retry of a retry. Refusing the command until the job has ended would have broken scripts that work today.
 
 **Test.** `TestTheRetryOfACancelledJobFindsWhatThatSavedInItsGrace`, for a job, an array and a workflow.
+
+**What the first fix missed (T76-3).** A model tester cancelled the waiting retry and retried that, which then ran beside the first job. The retry of a retry that never began now names that
+job in its spec. Both are finished and never change, so its key still stands for one spec.

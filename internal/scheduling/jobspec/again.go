@@ -62,6 +62,10 @@ func RetrySpec(original *tuttiv1.Job, tasks []*tuttiv1.Summary, limit float64) *
 		spec = WithLimit(spec, limit)
 	}
 	spec.Key, spec.Held, spec.Priority = fmt.Sprint(retryKey, original.Summary.Id), false, 0
+	// A retry that never began may still have been waiting for the end of the job before it.
+	if before := RetryOf(original.Spec); before != 0 && before < original.Summary.Id && original.Summary.Start == 0 {
+		spec.After = append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: before})
+	}
 	if spec.Array != nil {
 		indices := make([]string, len(tasks))
 		for i, task := range tasks {

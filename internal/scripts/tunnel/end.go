@@ -24,7 +24,7 @@ const (
 	mostConnections = 4096
 	// linger is how long a completed script's last bytes wait for a far piece that is out of reach, beyond the longest that it can run.
 	linger = time.Hour
-	// shortLinger is all that those of any other have, whose partners are being stopped.
+	// shortLinger is all that those of any other have, whose partners are being stopped, beyond its grace if it feeds them.
 	shortLinger = 20 * time.Second
 )
 
@@ -44,6 +44,9 @@ type End struct {
 	own string
 	// service marks a script that is stopped once the others have ended.
 	service bool
+	// feeds is its task's, and grace is zero unless that is set.
+	feeds bool
+	grace time.Duration
 	// patience is earliness, but for tests.
 	patience time.Duration
 	debts    *debts
@@ -77,6 +80,9 @@ func NewEnd(order *wire.StartShare, boards Boards, record Record) *End {
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth), keeping: semaphore.NewWeighted(mostKept),
 		dialling: semaphore.NewWeighted(1), visitors: map[int32]visitor{}, sessions: map[*session]bool{},
 	}
+	if e.feeds = task.Feeds; e.feeds {
+		e.grace = time.Duration(task.GetGrace())
+	}
 	if e.job == 0 {
 		e.job = order.Job
 	}
@@ -90,8 +96,10 @@ func Completed(state *wire.ShareState) bool {
 	return state.GetPhase() == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !state.Killed
 }
 
-// Follow takes a state of the script's.
-func (e *End) Follow(state *wire.ShareState) { e.completed.Store(Completed(state)) }
+// Follow takes a state of the script's. A service that feeds others has completed when it is stopped at its workflow's end.
+func (e *End) Follow(state *wire.ShareState) {
+	e.completed.Store(Completed(state) || e.feeds && state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED)
+}
 
 // Count follows the script's end. It returns once the record has all that is owed, and waits for no far piece.
 func (e *End) Count() {
@@ -106,7 +114,7 @@ func (e *End) Close() {
 	if e.completed.Load() {
 		go e.giveUpIfAlone()
 	} else {
-		defer time.AfterFunc(shortLinger, e.finish).Stop()
+		defer time.AfterFunc(shortLinger+e.grace, e.finish).Stop()
 	}
 	e.Count()
 	if e.places.Acquire(e.life, mostConnections) != nil {
