@@ -114,7 +114,7 @@ func (a *Authority) IssueReplacement(addr core.Addr) ([]byte, error) {
 	issuer, id := *a, Identity{Addr: addr}
 	last := a.Revoked.generation(id.holder())
 	issuer.Revoked = newRevocations(a.pair.Leaf)
-	if err := issuer.revoke(id, last>>halfBits<<halfBits+raise(uint32(last)), false); err != nil {
+	if err := issuer.revoke(id, last>>halfBits<<halfBits+raise(uint32(last))); err != nil {
 		return nil, err
 	}
 	issuer.Replaces = string(issuer.Revoked.Encode())

@@ -39,11 +39,7 @@ func holderOf(r *wire.Revocation) holder {
 }
 
 func signed(r *wire.Revocation) []byte {
-	text := fmt.Appendf(nil, "tutti revocation %q %d %d %d %d", r.User, r.Group, r.Agent, r.Replica, r.Generation)
-	if r.Holds != nil {
-		text = fmt.Appendf(text, " %d", *r.Holds)
-	}
-	return text
+	return fmt.Appendf(nil, "tutti revocation %q %d %d %d %d", r.User, r.Group, r.Agent, r.Replica, r.Generation)
 }
 
 // Revocations is the highest generation that is known for each holder. It only
@@ -180,27 +176,30 @@ func (id Identity) RevokedAt() int64 {
 }
 
 // Revoke ends every credential that has been issued to a user or a process so far.
-func (a *Authority) Revoke(id Identity) error { return a.revoke(id, a.nextGeneration(id), false) }
+func (a *Authority) Revoke(id Identity) error { return a.revoke(id, a.nextGeneration(id, false)) }
 
 // RevokeAndHold is Revoke that also has each scheduler hold a user's jobs, whenever it hears of that.
-func (a *Authority) RevokeAndHold(id Identity) error { return a.revoke(id, a.nextGeneration(id), true) }
+func (a *Authority) RevokeAndHold(id Identity) error { return a.revoke(id, a.nextGeneration(id, true)) }
 
-func (a *Authority) nextGeneration(id Identity) uint64 {
-	return raise(uint32(max(id.Generation, a.Revoked.generation(id.holder()))>>halfBits)) << halfBits
+func (a *Authority) nextGeneration(id Identity, holds bool) uint64 {
+	last := a.Revoked.of(id.holder())
+	high := raise(uint32(max(id.Generation, last.GetGeneration()) >> halfBits))
+	switch {
+	case !id.IsUser():
+		return high << halfBits
+	case holds:
+		return high<<halfBits | high
+	}
+	return high<<halfBits | max(last.HoldsUpTo(), wire.KeepsJobs)
 }
 
-func (a *Authority) revoke(id Identity, generation uint64, holds bool) (err error) {
+func (a *Authority) revoke(id Identity, generation uint64) (err error) {
 	if id.holder() == (holder{}) {
 		return errNoIdentity
 	}
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
 		Generation: generation,
-	}
-	if id.IsUser() && holds {
-		r.Holds = &generation
-	} else if id.IsUser() {
-		r.Holds = new(a.Revoked.of(id.holder()).HoldsUpTo())
 	}
 	digest := sha256.Sum256(signed(r))
 	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {

@@ -1,6 +1,8 @@
 package pki_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -71,5 +73,27 @@ func TestARevocationByASlowClockEndsAReplacement(t *testing.T) {
 	})
 	if a.Revoked.Check(replacement.Identity) == nil {
 		t.Error("the replacement is still good")
+	}
+}
+
+func TestARevocationSaysWhetherItHoldsJobsInFieldsThatEarlierReleasesRead(t *testing.T) {
+	t.Parallel()
+	a, ann := must(pki.NewAuthority(directory)), pki.Identity{User: "ann"}
+	var holds []uint64
+	for _, revoke := range []func(pki.Identity) error{a.Revoke, a.RevokeAndHold, a.Revoke, a.RevokeAndHold} {
+		if err := revoke(ann); err != nil {
+			t.Fatal(err)
+		}
+		holds = append(holds, a.Revoked.All()[0].HoldsUpTo())
+		var file struct {
+			All []struct{ User, Generation, Signature string }
+		}
+		strict := json.NewDecoder(bytes.NewReader(a.Revoked.Encode()))
+		if strict.DisallowUnknownFields(); strict.Decode(&file) != nil {
+			t.Fatalf("an earlier release cannot read %s", a.Revoked.Encode())
+		}
+	}
+	if holds[0] != 0 || holds[1] == 0 || holds[2] != holds[1] || holds[3] <= holds[2] {
+		t.Errorf("they hold jobs up to %v", holds)
 	}
 }

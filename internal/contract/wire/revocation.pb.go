@@ -26,14 +26,12 @@ const (
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The holder is the user, or else the process.
-	User       string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Group      int32  `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Agent      int32  `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
-	Replica    int32  `protobuf:"varint,4,opt,name=replica,proto3" json:"replica,omitempty"`
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	Signature  []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Holds is the generation of a user's latest revocation that holds their jobs, or 0. Those from before format 9 lack it.
-	Holds         *uint64 `protobuf:"varint,7,opt,name=holds,proto3,oneof" json:"holds,omitempty"`
+	User          string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Group         int32  `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Agent         int32  `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
+	Replica       int32  `protobuf:"varint,4,opt,name=replica,proto3" json:"replica,omitempty"`
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,13 +108,6 @@ func (x *Revocation) GetSignature() []byte {
 	return nil
 }
 
-func (x *Revocation) GetHolds() uint64 {
-	if x != nil && x.Holds != nil {
-		return *x.Holds
-	}
-	return 0
-}
-
 type Revocations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Revocation          `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
@@ -166,7 +157,7 @@ var File_tutti_wire_revocation_proto protoreflect.FileDescriptor
 const file_tutti_wire_revocation_proto_rawDesc = "" +
 	"\n" +
 	"\x1btutti/wire/revocation.proto\x12\n" +
-	"tutti.wire\"\xc9\x01\n" +
+	"tutti.wire\"\xa4\x01\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
@@ -176,9 +167,7 @@ const file_tutti_wire_revocation_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x19\n" +
-	"\x05holds\x18\a \x01(\x04H\x00R\x05holds\x88\x01\x01B\b\n" +
-	"\x06_holds\"7\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"7\n" +
 	"\vRevocations\x12(\n" +
 	"\x03all\x18\x01 \x03(\v2\x16.tutti.wire.RevocationR\x03allB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
@@ -213,7 +202,6 @@ func file_tutti_wire_revocation_proto_init() {
 	if File_tutti_wire_revocation_proto != nil {
 		return
 	}
-	file_tutti_wire_revocation_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

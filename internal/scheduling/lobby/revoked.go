@@ -46,8 +46,8 @@ func upgraded(row *rows.LobbyRevocations, all []*wire.Revocation) *rows.LobbyRev
 		row.Held = map[string]uint64{}
 	}
 	for _, r := range all {
-		if !row.Upgraded && r.User != "" && r.Holds == nil {
-			row.Held[r.User] = r.Generation
+		if !row.Upgraded && r.User != "" && !r.SaysIfHeld() {
+			row.Held[r.User] = r.HoldsUpTo()
 		}
 	}
 	row.Upgraded = true
