@@ -34,6 +34,8 @@ func (r *Replica) Ailment() error {
 		return errors.New("no leader is known")
 	case r.store.Full():
 		return errors.New("the disk is nearly full")
+	case r.node.DiskHangs():
+		return errors.New("the disk hangs")
 	}
 	return nil
 }

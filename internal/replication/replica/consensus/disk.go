@@ -142,6 +142,12 @@ func (n *Node) writeTime() time.Duration {
 	return n.disk.took
 }
 
+// hungWrite is how long a write takes on a disk that counts as hung. A group still works with writes of a few seconds.
+const hungWrite = 10 * time.Second
+
+// DiskHangs reports whether the present write, or else the last, has taken that long.
+func (n *Node) DiskHangs() bool { return n.writeTime() >= hungWrite }
+
 // DiskIsSpare reports whether a write that nobody awaits may be made. A replica neither campaigns nor votes during one, so
 // a slow disk makes them only under a leader, and is idle for most of the time.
 func (n *Node) DiskIsSpare() bool {

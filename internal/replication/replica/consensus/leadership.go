@@ -251,6 +251,8 @@ func (n *Node) Warnings(group string) (warnings []string) {
 			warn(p.id, "is recovering after a restart")
 		case !n.store.Members().Has(p.id):
 			warn(p.id, "has no vote until it has caught up")
+		case p.writeTime >= hungWrite:
+			warn(p.id, fmt.Sprintf("has a disk that hangs: a write has taken %s", p.writeTime.Truncate(time.Second)))
 		}
 		if p.full {
 			warn(p.id, full)
