@@ -3,6 +3,8 @@ package parent
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -169,7 +171,18 @@ func (p host) Note(id uint64, text string) {
 	}
 }
 
-func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(id), p.checkReach(id) }
+// Summary does not have its caller wait for a paused partnership, which no repeat of the call would end.
+func (p host) Summary(id uint64) (*tuttiv1.Summary, error) {
+	summary, err := p.summaryOf(id), p.checkReach(id)
+	if w := p.live[id]; err != nil && w != nil {
+		if l := closedLink(w.parts); l != nil && p.partners.Paused(l.cluster.Group) {
+			summary = proto.CloneOf(summary)
+			summary.State, summary.Reason = tuttiv1.State_STATE_UNKNOWN, "the partnership for "+l.cluster.Name+" is paused, until tutti partner resume"
+			return summary, nil
+		}
+	}
+	return summary, err
+}
 
 // AwaitsNews is never so, since a workflow is shown as promised until its start is heard of.
 func (host) AwaitsNews(uint64, func()) bool { return false }

@@ -32,6 +32,12 @@ func (d *Desk) Gone(group int) bool {
 	return r != nil && (r.ended() || !r.offered())
 }
 
+// Paused reports whether a cluster is a partner's whose link stays closed until an admin resumes the partnership.
+func (d *Desk) Paused(group int) bool {
+	r := d.remotes[group]
+	return r != nil && r.row.State == tuttiv1.Partner_STATE_PAUSED
+}
+
 func (r *remote) offered() bool {
 	return slices.ContainsFunc(r.row.Terms.GetClusters(), func(c *tuttiv1.Terms_Cluster) bool { return c.Name == r.name })
 }
