@@ -9,7 +9,7 @@
 **Fix.** `tether.Replicas` gives a dialer for each of the five replicas that a group could have, and each looks its address up when it is called. Clients, agents, porters and replicas all use it.
 A client whose stream has lost its replica also asks for the scheduler's status, since that is how it hears of a move. A dial gives up after 6 s, in case the old machine is silent.
 
-**The same mistake elsewhere.** A bridge's follower passed a pilot's call to the address in its credential, and now uses the latest.
+**The same mistake elsewhere.** A bridge's follower passed a pilot's call to the address in its credential, and now uses the latest. A pilot could not reach [a leader that its ticket lacked](bug-T72-4-to-T72-10-restores-and-growth.md).
 
 **Tests.** `TestAnInteractiveJobOutlivesTheOnlyReplicaThatItBeganWith` and `TestAnInteractiveJobFollowsEveryReplicaAsItMoves` fail without the fix.
 
