@@ -3,11 +3,14 @@ package e2e
 import (
 	"bufio"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
 )
 
 // echoing starts an interactive job on ash, and returns what checks that it still answers.
@@ -92,4 +95,21 @@ func TestACardHasReplicasThatAreNewerThanItsWritersCredential(t *testing.T) {
 	sh.run(0, "restart", "--site", writeFile(t, "three.toml", withReplicas(3)))
 	sh.run(0, "partner", "card", "card", "--credential", "ada.pem")
 	sh.shows(string(must(os.ReadFile(filepath.Join(sh.home, "card")))(t)), `addresses.*:\d+.*:\d+.*:\d+`)
+}
+
+func TestAReplicaWithAnOldSiteFileTellsClientsOfOneThatHasMoved(t *testing.T) {
+	sh, s := newOperatedSite(t, wideSite)
+	before := must(pki.Load(s.Folder.Credential()))(t)
+	s.terminate("ash-replica-1")
+	sh.run(0, "grow", "--site", s.movedTo(1))
+	moved := sh.command("replica", "ash", "1")
+	check(t, moved.Start())
+	t.Cleanup(func() { _, _ = moved.Process.Kill(), moved.Wait() })
+	s.logs("ash-replica-2", "replicas have changed")
+	caller := &http.Client{Transport: &http.Transport{TLSClientConfig: before.ClientTLS(ash)}}
+	defer caller.CloseIdleConnections()
+	answer, err := caller.Get("https://" + before.Schedulers[ash].Addresses[1] + endpoint.DirectoryPath)
+	check(t, err)
+	defer answer.Body.Close()
+	sh.shows(string(must(io.ReadAll(answer.Body))(t)), `127\.0\.0\.2:`)
 }

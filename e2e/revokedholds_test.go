@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,4 +115,28 @@ func TestAStreamOfEventsEndsWhenItsCredentialExpires(t *testing.T) {
 	sh.run(0, "credential", "visitor", "--valid", "5s")
 	follower := s.visitor("events", "--follow", "--credential", sh.home+"/visitor.pem")
 	s.wantFrom(follower, 3, "expired")
+}
+
+// The submission waits to hear that the job which it depends on exists.
+func TestASubmissionThatWasUnderWayMakesNoJobOnceItsUserIsRevoked(t *testing.T) {
+	sh, s := newOperatedSite(t, withReplicas(1))
+	sh.run(0, "credential", "ann")
+	first := s.submit(tomorrows("birch")).Id
+	birch := s.pids()["birch-replica-1"]
+	check(t, syscall.Kill(birch, syscall.SIGSTOP))
+	spec, answered := tomorrows("ash"), make(chan error, 1)
+	spec.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: first}}
+	ann := s.open(sh.home + "/ann.pem")
+	go func() {
+		_, err := ann.Submit(s.ctx, spec)
+		answered <- err
+	}()
+	time.Sleep(300 * time.Millisecond) // If it comes later it is refused all the same.
+	revoke := sh.command("revoke", "ann")
+	check(t, revoke.Start())
+	s.logs("ash-replica-1", "heard of a revocation")
+	check(t, syscall.Kill(birch, syscall.SIGCONT))
+	if err, _ := <-answered, revoke.Wait(); err == nil {
+		t.Error("it made a job")
+	}
 }

@@ -169,6 +169,8 @@ type Call struct {
 	Prepared any
 	// NoRoom, if the host has set it, is the answer to a submission that would make a new job.
 	NoRoom error
+	// Revoked, unless it is nil, refuses a caller whose credential has been revoked since the call came.
+	Revoked func() error
 	// Done belongs to the driver, and must not block. The host calls it once.
 	// Build, if there is no error, gives the response on any goroutine.
 	Done func(build func() proto.Message, err error)

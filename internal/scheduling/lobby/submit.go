@@ -65,6 +65,12 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		}
 		return 0, err
 	}
+	// A revocation holds only the jobs that there are when it is heard of, and a submission may have waited since before that.
+	if call.Revoked != nil {
+		if err := call.Revoked(); err != nil {
+			return 0, err
+		}
+	}
 	id := l.create(spec)
 	l.turns.made += l.weightOf(spec)
 	submission.Made(l.env, id)

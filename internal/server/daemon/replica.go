@@ -46,6 +46,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	d.log.Info("listening", "address", listener.Addr())
 	api := gateway.New(d.credential, d.Site, d.log, d.inbox.wake)
 	api.SetInformed(d.home.HasRevoked(d.Folder))
+	api.FollowPlacements(d.network.LaterPlacement)
 	api.SeekWith(d.Seeker(d.credential))
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)

@@ -54,6 +54,12 @@ func (g *Gateway) await(ctx context.Context, v *visit, l *lane, user string, req
 		served   = make(chan bool, 1)
 		answered atomic.Int32
 	)
+	revoked := func() error {
+		if err := g.credential.Revoked.Check(v.caller); err != nil {
+			return connect.NewError(connect.CodeUnauthenticated, err.Error())
+		}
+		return nil
+	}
 	for i, request := range requests {
 		done := func(build func() proto.Message, err error) {
 			answers[i] = answer{build, err}
@@ -66,7 +72,7 @@ func (g *Gateway) await(ctx context.Context, v *visit, l *lane, user string, req
 				served <- true
 			}
 		}
-		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Done: done}
+		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Revoked: revoked, Done: done}
 		if len(calls) > 1 {
 			calls[i].Batch = calls[0]
 		}
@@ -106,7 +112,7 @@ func (g *Gateway) unserved(answers []answer, header *connect.Header) error {
 	}
 	if last.Leader != 0 {
 		header.Set(endpoint.LeaderHeader, strconv.Itoa(last.Leader))
-		header.Set(endpoint.LeaderAddressHeader, g.credential.Address(core.Addr{Peer: g.credential.Addr.Peer, Replica: last.Leader}))
+		header.Set(endpoint.LeaderAddressHeader, g.addressOf(last.Leader))
 	}
 	return connect.NewError(connect.CodeUnavailable, last.Error())
 }

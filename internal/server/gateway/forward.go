@@ -43,11 +43,11 @@ func (g *Gateway) newForwarders() []*httputil.ReverseProxy {
 		IdleConnTimeout:       10 * time.Second,
 	}
 	var forwarders []*httputil.ReverseProxy
-	for _, address := range g.credential.Schedulers[group].Addresses {
+	for i := range g.credential.Schedulers[group].Addresses {
 		forwarders = append(forwarders, &httputil.ReverseProxy{
 			Transport: transport,
 			Rewrite: func(r *httputil.ProxyRequest) {
-				r.SetURL(&url.URL{Scheme: "https", Host: address})
+				r.SetURL(&url.URL{Scheme: "https", Host: g.addressOf(i + 1)})
 				caller := visitOf(r.In.Context()).caller
 				r.Out.Header.Set(userHeader, url.QueryEscape(caller.User))
 				r.Out.Header.Set(adminHeader, strconv.FormatBool(caller.Admin))
@@ -55,7 +55,7 @@ func (g *Gateway) newForwarders() []*httputil.ReverseProxy {
 				r.Out.Header.Set(expiresHeader, r.In.TLS.PeerCertificates[0].NotAfter.Format(time.RFC3339))
 			},
 			ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-				g.refuse(w, r, connect.Errorf(connect.CodeUnavailable, "the leader at %s did not answer: %v", address, err))
+				g.refuse(w, r, connect.Errorf(connect.CodeUnavailable, "the leader at %s did not answer: %v", g.addressOf(i+1), err))
 			},
 		})
 	}

@@ -24,6 +24,7 @@ import (
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
 	"tutti/internal/server/admit"
 )
 
@@ -53,6 +54,8 @@ type Gateway struct {
 	errors       *connecthttp.ErrorWriter
 	// forwarders[i] leads to replica i+1.
 	forwarders []*httputil.ReverseProxy
+	// placed is nil unless FollowPlacements has been called.
+	placed     func(group int) *wire.Placement
 	seek       Seeker
 	feed       feed
 	leader     atomic.Int32
@@ -187,7 +190,7 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 	if restore := g.credential.Restore; restore != 0 {
 		w.Header().Set(endpoint.RestoreHeader, strconv.FormatUint(restore, 10))
 	}
-	if placement := g.credential.Schedulers[g.credential.Addr.Group].Placement; placement != 0 {
+	if placement := g.scheduler(g.credential.Addr.Group).Placement; placement != 0 {
 		w.Header().Set(endpoint.PlacementHeader, strconv.FormatUint(uint64(placement), 10))
 	}
 	if digest := g.credential.Revoked.ReplicaDigest(); digest != "" {

@@ -24,11 +24,16 @@ type placements struct {
 	later map[int]*wire.Placement
 }
 
-// placement returns the latest of a group, and whether it is later than the roster's.
-func (t *Transport) placement(group int) (_ *wire.Placement, later bool) {
+// LaterPlacement returns the latest of a group that this process has heard of, or nil if that is its roster's.
+func (t *Transport) LaterPlacement(group int) *wire.Placement {
 	t.placements.mu.Lock()
 	defer t.placements.mu.Unlock()
-	if p := t.placements.later[group]; p != nil {
+	return t.placements.later[group]
+}
+
+// placement returns the latest of a group, and whether it is later than the roster's.
+func (t *Transport) placement(group int) (_ *wire.Placement, later bool) {
+	if p := t.LaterPlacement(group); p != nil {
 		return p, true
 	}
 	own := t.Site.Placement(group)
