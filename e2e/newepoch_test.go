@@ -158,3 +158,17 @@ func TestNodesAddedSinceTheBackupDoNotMakeARestoreWait(t *testing.T) {
 	sh.run(0, "release", fmt.Sprint(id))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
+
+func TestAWholeRestoreSetsApartAJobWhoseDependentStartedOnAnotherCluster(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash[1-4]")
+	producer := s.submit(s.spec(1, time.Minute, "true")).Id
+	next := s.spec(1, time.Hour, "echo yes > began; sleep 600")
+	next.Pieces[0].Cluster, next.After = "birch", []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: producer}}
+	s.submit(next)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "resume", "ash[1-4]")
+	s.read("began")
+	sh.restoreWhole()
+	s.await(producer, "word of its end", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
+}

@@ -78,7 +78,9 @@ func (l *Lobby) askOfMet() {
 // hearOfMet answers that question, or takes its answer.
 func (l *Lobby) hearOfMet(m *wire.JobNews_Naming) {
 	from := int(m.From)
-	if m.Answered {
+	if l.hearBygones(m) {
+		return
+	} else if m.Answered {
 		l.inquest.silent = slices.DeleteFunc(l.inquest.silent, func(group int) bool { return group == from })
 		l.noteMet(m.Met, false)
 		return

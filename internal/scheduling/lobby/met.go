@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -16,6 +18,9 @@ type bygones struct {
 	left  []bygone
 	seen  map[bygone]bool
 	pause timers.Timer
+	// abroad has those of other schedulers, until they have acknowledged them.
+	abroad  []*tuttiv1.Dependency
+	telling timers.Timer
 }
 
 // A bygone is a job or an array that has met a kind of dependency.
@@ -68,7 +73,12 @@ func (l *Lobby) setBygoneApart(gone bygone) {
 	noteProven := func(after []*tuttiv1.Dependency) {
 		l.noteMet(slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool { return !gone.proves(d) }), gone.news)
 	}
-	if a := l.arrays[id]; a != nil {
+	if core.GroupOf(id) != l.group {
+		if gone.news && !l.host.RestoredAlone() { // Otherwise its scheduler knows, or has asked.
+			l.bygones.abroad = append(l.bygones.abroad, &tuttiv1.Dependency{Job: id, Kind: gone.kind})
+			l.timers.Set(&l.bygones.telling, l.env.Now(), l.tellBygones)
+		}
+	} else if a := l.arrays[id]; a != nil {
 		noteProven(a.row.After)
 		for place := range int(a.row.Tasks) {
 			l.noteBygone(bygone{jobspec.TaskID(id, place), gone.kind, gone.news})
@@ -82,4 +92,37 @@ func (l *Lobby) setBygoneApart(gone bygone) {
 			l.saveTries(id, job.Ticket)
 		}
 	}
+}
+
+// tellBygones passes them on to their own schedulers, which were restored with this one.
+func (l *Lobby) tellBygones() {
+	for _, group := range l.otherLobbies() {
+		met := slices.DeleteFunc(slices.Clone(l.bygones.abroad), func(d *tuttiv1.Dependency) bool { return core.GroupOf(d.Job) != group })
+		if len(met) > 0 {
+			l.host.Tell(l.toward(group), &wire.JobNews{Naming: &wire.JobNews_Naming{From: int32(l.group), To: int32(group), Restored: true, Met: met}})
+			l.timers.Set(&l.bygones.telling, l.env.Now().Add(namingGap), l.tellBygones)
+		}
+	}
+}
+
+// hearBygones takes what tellBygones has sent, or its acknowledgement, and reports whether a message was either.
+func (l *Lobby) hearBygones(m *wire.JobNews_Naming) bool {
+	switch {
+	case !m.Answered && len(m.Met) > 0:
+		l.noteMet(m.Met, true)
+		heard := &wire.JobNews_Naming{From: m.To, To: m.From, Restored: true, Answered: true}
+		for _, d := range m.Met {
+			heard.Jobs = append(heard.Jobs, d.Job)
+		}
+		slices.Sort(heard.Jobs)
+		l.host.Tell(l.toward(int(m.From)), &wire.JobNews{Naming: heard})
+	case m.Answered && len(m.Jobs) > 0:
+		l.bygones.abroad = slices.DeleteFunc(l.bygones.abroad, func(d *tuttiv1.Dependency) bool {
+			_, heard := slices.BinarySearch(m.Jobs, d.Job)
+			return heard
+		})
+	default:
+		return false
+	}
+	return true
 }
