@@ -8,6 +8,8 @@
 | T75-3 | After a whole restore, `release --restored` ran a job again whose dependent had started on another cluster | The dependent's cluster knew, and told nobody. Only a scheduler that is restored alone asks | It tells the job's scheduler, until that acknowledges it | `TestAWholeRestoreSetsApartAJobWhoseDependentStartedOnAnotherCluster` |
 | T75-4 | Users could not find a leader that had moved, until the other replicas were restarted | Their gateways answered from their site files, though their links had followed the move | The gateway asks the transport | `TestAReplicaWithAnOldSiteFileTellsClientsOfOneThatHasMoved` |
 
+**Wrong guess.** The gateway first served any later placement. `tutti restart` reads that directory to see who has the new site file, and so waited for new replicas that could not be ready. `TestSchedulersGainReplicasUnderLoad` showed it. It now follows only moves.
+
 **Still open, of T75-3.** A dependent that is a workflow says nothing after a whole restore, since restored clusters drop their pieces. Word of any dependent comes only once it has stopped, and is lost with its cluster's leader.
 
 **T75-5 did not repeat.** Its script is for a service that `tutti down` stops before its model has saved. It passed in our one run, with no change.

@@ -12,11 +12,12 @@ import (
 // file's is that. It must be called before the gateway serves.
 func (g *Gateway) FollowPlacements(placed func(group int) *wire.Placement) { g.placed = placed }
 
-// scheduler returns a group's entry in the directory, with the replicas where they now are.
+// scheduler returns a group's entry in the directory, with the replicas where they now are. It lists no more of them
+// than the site file does: a restart goes by that, and a new one has no vote until the file has it.
 func (g *Gateway) scheduler(group int) pki.Scheduler {
 	s := g.credential.Schedulers[group]
 	if g.placed != nil {
-		if p := g.placed(group); len(p.GetAddresses()) >= len(s.Addresses) {
+		if p := g.placed(group); len(p.GetAddresses()) == len(s.Addresses) {
 			s.Placement, s.Addresses = p.GetNumber(), p.GetAddresses()
 		}
 	}
