@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -159,16 +161,39 @@ func TestNodesAddedSinceTheBackupDoNotMakeARestoreWait(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestAWholeRestoreSetsApartAJobWhoseDependentStartedOnAnotherCluster(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
+// restoreAfterADependentHasStarted returns the job that it waited for, which is queued in the backup.
+func (s *site) restoreAfterADependentHasStarted(sh *shell, next *tuttiv1.JobSpec) (producer uint64) {
 	sh.run(0, "drain", "ash[1-4]")
-	producer := s.submit(s.spec(1, time.Minute, "true")).Id
-	next := s.spec(1, time.Hour, "echo yes > began; sleep 600")
-	next.Pieces[0].Cluster, next.After = "birch", []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: producer}}
+	producer = s.submit(s.spec(1, time.Minute, "true")).Id
+	next.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: producer}}
 	s.submit(next)
 	sh.run(0, "backup", "site.zip")
 	sh.run(0, "resume", "ash[1-4]")
 	s.read("began")
 	sh.restoreWhole()
-	s.await(producer, "word of its end", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
+	return producer
+}
+
+const beginsAndStays = "echo yes > began; sleep 600"
+
+func setApart(job *tuttiv1.Job) bool {
+	return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+}
+
+func TestAWholeRestoreSetsApartAJobWhoseDependentStartedOnAnotherCluster(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	next := s.spec(1, time.Hour, beginsAndStays)
+	next.Pieces[0].Cluster = "birch"
+	s.await(s.restoreAfterADependentHasStarted(sh, next), "word of its end", setApart)
+}
+
+func TestKnownAWholeRestoreForgetsThatADependentWorkflowStarted(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	producer := s.restoreAfterADependentHasStarted(sh, s.spec(1, time.Hour, beginsAndStays, beginsAndStays))
+	s.finish(s.submit(simulated(1, 0, "birch")).Id, tuttiv1.State_STATE_COMPLETED) // Birch has heard all its agents.
+	var wrong error
+	if !setApart(must(s.client.Peek(s.ctx, producer))(t)) {
+		wrong = errors.New("the job that it waited for would be released with the others")
+	}
+	knownbug.Expect(t, "T75-3", wrong)
 }
