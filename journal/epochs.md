@@ -60,7 +60,7 @@ G24 was a wrong reason and a wrong judge. The task waited for an array that the 
 Of about 500 fresh seeds with a restore, these two remain. The second one's panic ended the last batch at 194 of 400.
 
 - **4672517667474000111.** A workflow is cancelled at its home while its host's parent is lost. It runs 12 s more, until the restore stops it, but its home's bill ends at the cancel.
-- **0x49100000864945** makes the judge panic. The trace knows a singleton by its comment, which a lost job's record lacks. So `record/finals.go` takes it for the job whose name it shares.
+- **0x49100000864945** made the judge panic, [until the record knew a singleton by its number](bugs/bug-A30-explorer-panics-on-a-lost-singleton.md).
 
 ## What no rule can mend
 
