@@ -62,6 +62,14 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
+// hasMoved follows an error on the first connection. It waits for a move that is under way, since
+// the caller closes that connection as soon as it has its answer.
+func (c *Call) hasMoved() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return isClosed(c.moved)
+}
+
 func (c *Call) Read(data []byte) (int, error) {
 	if !isClosed(c.moved) {
 		n, err := c.first.Read(data)
@@ -70,7 +78,7 @@ func (c *Call) Read(data []byte) (int, error) {
 		}
 		if n > 0 {
 			return n, nil // An error comes again.
-		} else if !isClosed(c.moved) {
+		} else if !c.hasMoved() {
 			return 0, err
 		}
 	}
@@ -101,7 +109,7 @@ func (c *Call) Write(data []byte) (int, error) {
 		if len(c.kept) > mostKept/2 {
 			c.noteBusy()
 		}
-		if _, err := c.first.Write(data); err != nil && !isClosed(c.moved) {
+		if _, err := c.first.Write(data); err != nil && !c.hasMoved() {
 			return 0, err
 		}
 		return len(data), nil

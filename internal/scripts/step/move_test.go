@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,5 +88,41 @@ func TestACallLosesNothingWhereverItsForwarderStalls(t *testing.T) {
 				t.Errorf("the bytes differ, after %v", err)
 			}
 		})
+	}
+}
+
+// A hangingUp is a first connection that the caller closes as soon as it has the answer to its move.
+type hangingUp struct {
+	net.Conn
+	answered, failed chan struct{}
+}
+
+func (c hangingUp) Read([]byte) (int, error) {
+	<-c.answered
+	close(c.failed)
+	return 0, io.EOF
+}
+
+func (hangingUp) SetDeadline(time.Time) error { return nil }
+
+func TestTheEndOfAFirstConnectionInTheMidstOfAMoveIsNotTheCallers(t *testing.T) {
+	t.Parallel()
+	first := hangingUp{answered: make(chan struct{}), failed: make(chan struct{})}
+	call, read := newCall("name", first, NewLink(first, first), nil), make(chan error, 1)
+	go func() {
+		_, err := call.Read(make([]byte, 1))
+		read <- err
+	}()
+	call.move(lateConn{}, NewLink(strings.NewReader("more"), nil), func() {
+		close(first.answered)
+		<-first.failed
+		select { // A reader that does not wait for the move has the time to give up.
+		case err := <-read:
+			read <- err
+		case <-time.After(notice):
+		}
+	})
+	if err := <-read; err != nil {
+		t.Errorf("the node takes its caller for gone: %v", err)
 	}
 }
