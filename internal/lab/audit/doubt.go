@@ -77,12 +77,15 @@ func (h *history) checkDoubts(v *Verdict, j *job) {
 	}
 }
 
-// awaitedASearch reports whether, by some time, a job that may be requeued had completed no attempt, and
-// had one on a machine that fell silent. It is held while no other machine can say whether that left a receipt.
+// awaitedASearch reports whether, by some time, a job that may be requeued had completed no attempt, and had last
+// been lost on a machine that fell silent. It is held while no other machine can say whether that left a receipt.
 func (h *history) awaitedASearch(j *job, by float64) bool {
 	past := slices.DeleteFunc(slices.Clone(j.attempts), func(a *attempt) bool { return a.firstStart >= by })
-	unheard := func(a *attempt) bool { return h.faults.on(a.runs...).during(a.firstStart-lag, by, silent, j.groups()) }
-	return !j.submit.NoRequeue && !slices.ContainsFunc(past, (*attempt).completed) && slices.ContainsFunc(past, unheard)
+	if j.submit.NoRequeue || len(past) == 0 || slices.ContainsFunc(past, (*attempt).completed) || h.exitedInGrace(j, by) {
+		return false
+	}
+	last := past[len(past)-1]
+	return !last.has(record.Failed) && h.faults.on(last.runs...).during(last.firstStart-lag, by, silent, j.groups())
 }
 
 // outOfTouch reports whether a job that is not to be requeued may have been unknown for the node timeout as an update came.

@@ -21,3 +21,13 @@ func TestASchedulerMayLiftItsHoldOfALostJobOnlyIfThatHadNotCompleted(t *testing.
 		}
 	}
 }
+
+func TestASilenceInAnEarlierAttemptExcusesTheEndOfNoHold(t *testing.T) {
+	t.Parallel()
+	d := struckAt300(trace.Isolate, 500)
+	d.Runs[2].Outcome, d.Runs[3].Outcome = record.NodeFailure, record.KilledAlone
+	d.Halts = []record.Halt{{ID: "w", At: 2010}, {ID: "w", At: 2100, Lifted: true}}
+	if report := Check(d.Record); !strings.Contains(report.String(), "released by its scheduler") {
+		t.Errorf("the report is\n%v", report)
+	}
+}
