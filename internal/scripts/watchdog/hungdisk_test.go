@@ -1,18 +1,20 @@
 package watchdog
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
 // hangDisk makes every write in the share's folder wait until the test ends, by putting pipes where its drafts would go.
 func (r *rig) hangDisk() {
-	for _, name := range []string{reportFile, receiptFile} {
+	for _, name := range []string{reportFile, receiptFile, signalsFile} {
 		draft := r.scripts.handles[r.order.Share].folder.path(name + ".new")
 		r.eventually("no draft is being written", func() bool { return syscall.Mkfifo(draft, 0o600) == nil })
 		r.Cleanup(func() {
@@ -48,4 +50,20 @@ func TestAHungDiskHoldsUpNeitherTheNewsOfAnEndNorItsReceipt(t *testing.T) {
 		receipts, _ := filepath.Glob(filepath.Join(r.work, ".tutti-*-completed-*"))
 		return len(receipts) > 0
 	})
+}
+
+func TestKnownAHungDiskHoldsUpASignal(t *testing.T) {
+	r := newRig(t, "trap 'echo >signalled' USR1; echo $$ >pids; while :; do sleep 0.02; done")
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	r.hangDisk()
+	r.signal(nil, toScript(syscall.SIGUSR1))
+	wrong := errors.New("the script has not had it")
+	for deadline := time.Now().Add(3 * time.Second); wrong != nil && time.Now().Before(deadline); time.Sleep(killRetry) {
+		if r.file("signalled") != "" {
+			wrong = nil
+		}
+	}
+	knownbug.Expect(t, "T76-6: a hung disk holds up signals", wrong)
 }
