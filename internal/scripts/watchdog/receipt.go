@@ -269,16 +269,17 @@ func printFinding(path string, blank *wire.Receipt) error {
 	dir, err := os.OpenRoot(filepath.Dir(path))
 	if err == nil {
 		answer.Exit, err = readReceipt(dir, filepath.Base(path))
-		same, _ := jobenv.IsAmong(dir.Name(), []*tuttiv1.FileIdentity{cmp.Or(blank.Folder, &tuttiv1.FileIdentity{})})
-		switch {
-		case answer.Exit != nil:
-			answer.Finding = wire.Finding_FINDING_FOUND
-		case same || blank.Folder == nil:
-			answer.Finding = wire.Finding_FINDING_NONE
-		}
+	} else if _, missing := os.Lstat(path); errors.Is(err, fs.ErrPermission) && errors.Is(missing, fs.ErrNotExist) {
+		err = nil // Its owner may enter the folder, and not list it.
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return err
+	}
+	switch same, there := jobenv.IsAmong(filepath.Dir(path), []*tuttiv1.FileIdentity{cmp.Or(blank.Folder, &tuttiv1.FileIdentity{})}); {
+	case answer.Exit != nil:
+		answer.Finding = wire.Finding_FINDING_FOUND
+	case same || there && blank.Folder == nil:
+		answer.Finding = wire.Finding_FINDING_NONE
 	}
 	data, err := proto.Marshal(answer)
 	if err == nil {

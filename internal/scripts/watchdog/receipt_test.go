@@ -35,3 +35,14 @@ func TestALookSaysWhetherItHasReadTheScriptsOwnFolder(t *testing.T) {
 	}
 	want(r.work, wire.Finding_FINDING_FOUND)
 }
+
+func TestAFolderThatItsOwnerMayOnlyEnterHasNoReceipt(t *testing.T) {
+	r := newRig(t, "true")
+	asNobody(r)
+	if err := os.Chmod(r.work, 0o711); err != nil {
+		t.Fatal(err)
+	}
+	if got := lookForReceipt(agent.BlankReceipt(r.order.Share, r.order.Job, r.order.Task, r.order.Task.Script)); got.Finding != wire.Finding_FINDING_NONE {
+		t.Errorf("got %v", got)
+	}
+}
