@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/user"
 	"strings"
 	"syscall"
 	"time"
@@ -105,7 +106,9 @@ func (s *stage) play() {
 		s.submit("failed", &spec{User: pastUser, Limit: 60, Runtime: brief, ExitCode: 3, Pieces: pieces(clusters...)})
 		s.submit("timeout", &spec{User: pastUser, Limit: 1, Runtime: new(9.0), Pieces: pieces(clusters...)})
 	}
-	s.submit("failed", &spec{User: "no-such-account", Limit: 60, Pieces: scripted("birch")})
+	homeless := scripted("birch")
+	homeless[0].Script.Dir = "/no/such/folder"
+	s.submit("failed", &spec{User: must(user.Current()).Username, Limit: 60, Pieces: homeless})
 	s.cancel(s.submit("pending", &spec{User: "bob", Limit: 60, Begin: distant, Pieces: scripted("ash")}))
 	s.cancel(s.submit("waiting", &spec{User: "bob", Limit: 60, Begin: distant, Pieces: scripted("ash", "birch")}))
 	s.cancel(s.submit("running", &spec{User: "bob", Limit: day, Pieces: pieces("birch")}))
