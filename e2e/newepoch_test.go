@@ -197,3 +197,16 @@ func TestKnownAWholeRestoreForgetsThatADependentWorkflowStarted(t *testing.T) {
 	}
 	knownbug.Expect(t, "T75-3", wrong)
 }
+
+func TestKnownAScriptThatExitsWithZeroAtDownIsNotSetApart(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	id := s.running(s.spec(1, time.Hour, "trap 'exit 0' TERM; echo yes > began; sleep 600 & wait")).Summary.Id
+	s.read("began")
+	sh.run(0, "backup", "site.zip")
+	sh.restoreWhole()
+	var wrong error
+	if !setApart(s.await(id, "its requeue", inState(tuttiv1.State_STATE_PENDING))) {
+		wrong = errors.New("it would be released with the others")
+	}
+	knownbug.Expect(t, "T75-5", wrong)
+}

@@ -12,6 +12,7 @@
 
 **Still open, of T75-3.** A dependent that is a workflow says nothing after a whole restore, since restored clusters drop their pieces. Word of any dependent comes only once it has stopped, and is lost with its cluster's leader.
 
-**T75-5 did not repeat.** Its script is for a service that `tutti down` stops before its model has saved. It passed in our one run, with no change.
+**T75-5 is open.** A script that exits with 0 in the grace of `tutti down` is reported as lost with its node, so a restore does not set it apart. Counting that stop as a requeue's would also change a plain `down` and `up`, and we had no time to test that.
+`TestKnownAScriptThatExitsWithZeroAtDownIsNotSetApart` shows it.
 
 **Cost.** One look at the revocations for each job that is made.
