@@ -208,7 +208,7 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 		summary.State, summary.Silence, summary.Reason, summary.Cause = tuttiv1.State_STATE_RUNNING, nil, "", 0
 		fallthrough
 	case tuttiv1.State_STATE_RUNNING:
-		want.Attempt, want.Runs, summary.Start, summary.Nodes = want.Attempt+1, nil, 0, nil
+		want.Attempt, want.Runs, summary.Start, summary.Stops, summary.Nodes = want.Attempt+1, nil, 0, 0, nil
 		undateStart(want.History)
 		if want.Spec.Comment == heldLate {
 			summary.State, summary.Cause = tuttiv1.State_STATE_PENDING, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
