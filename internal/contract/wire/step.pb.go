@@ -71,8 +71,8 @@ func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15, 0}
 }
 
-// Errand is the first message to an endpoint. Unless it is for tasks, a Reception
-// answers it, and the connection then leads on to where it names.
+// Errand is the first message to an endpoint. Unless it is for tasks or to forward, a Reception
+// answers it, and the connection then leads on to where it names. After a probe, another errand may follow.
 type Errand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -86,7 +86,12 @@ type Errand struct {
 	//	*Errand_Sound
 	Body isErrand_Body `protobuf_oneof:"body"`
 	// Call names a call for tasks that will move. Such a call is answered, as a move is.
-	Call          string `protobuf:"bytes,8,opt,name=call,proto3" json:"call,omitempty"`
+	Call string `protobuf:"bytes,8,opt,name=call,proto3" json:"call,omitempty"`
+	// Launch has all but the tasks and devices, which come once every node has been reached. A forwarder
+	// is sent it once, and adds it to each errand for tasks.
+	Launch *Launch `protobuf:"bytes,9,opt,name=launch,proto3" json:"launch,omitempty"`
+	// Then is what a forwarder passes on to the onward endpoint, whose answer stands for its own.
+	Then          *Errand `protobuf:"bytes,10,opt,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +201,20 @@ func (x *Errand) GetCall() string {
 		return x.Call
 	}
 	return ""
+}
+
+func (x *Errand) GetLaunch() *Launch {
+	if x != nil {
+		return x.Launch
+	}
+	return nil
+}
+
+func (x *Errand) GetThen() *Errand {
+	if x != nil {
+		return x.Then
+	}
+	return nil
 }
 
 type isErrand_Body interface {
@@ -2181,7 +2200,7 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x81\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xd5\x02\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
@@ -2190,7 +2209,10 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\bH\x00R\aforward\x12\x14\n" +
 	"\x04move\x18\x06 \x01(\bH\x00R\x04move\x12\x16\n" +
 	"\x05sound\x18\a \x01(\bH\x00R\x05sound\x12\x12\n" +
-	"\x04call\x18\b \x01(\tR\x04callB\x06\n" +
+	"\x04call\x18\b \x01(\tR\x04call\x12*\n" +
+	"\x06launch\x18\t \x01(\v2\x12.tutti.wire.LaunchR\x06launch\x12&\n" +
+	"\x04then\x18\n" +
+	" \x01(\v2\x12.tutti.wire.ErrandR\x04thenB\x06\n" +
 	"\x04body\"%\n" +
 	"\x05Probe\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"P\n" +
@@ -2385,36 +2407,38 @@ var file_tutti_wire_step_proto_goTypes = []any{
 var file_tutti_wire_step_proto_depIdxs = []int32{
 	26, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
 	2,  // 1: tutti.wire.Errand.probe:type_name -> tutti.wire.Probe
-	27, // 2: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	28, // 3: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	29, // 4: tutti.wire.Layout.places:type_name -> tutti.wire.Place
-	30, // 5: tutti.wire.Layout.wish:type_name -> tutti.wire.Wish
-	6,  // 6: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
-	6,  // 7: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	20, // 8: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	30, // 9: tutti.wire.ToTasks.carried:type_name -> tutti.wire.Wish
-	12, // 10: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	16, // 11: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	11, // 12: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	21, // 13: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	22, // 14: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	13, // 15: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	9,  // 16: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	11, // 17: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	14, // 18: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
-	0,  // 19: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	23, // 20: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	24, // 21: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	25, // 22: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	25, // 23: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	13, // 24: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	16, // 25: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	30, // 26: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 2: tutti.wire.Errand.launch:type_name -> tutti.wire.Launch
+	1,  // 3: tutti.wire.Errand.then:type_name -> tutti.wire.Errand
+	27, // 4: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	28, // 5: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	29, // 6: tutti.wire.Layout.places:type_name -> tutti.wire.Place
+	30, // 7: tutti.wire.Layout.wish:type_name -> tutti.wire.Wish
+	6,  // 8: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
+	6,  // 9: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
+	20, // 10: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	30, // 11: tutti.wire.ToTasks.carried:type_name -> tutti.wire.Wish
+	12, // 12: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	16, // 13: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	11, // 14: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	21, // 15: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	22, // 16: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	13, // 17: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	9,  // 18: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	11, // 19: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	14, // 20: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 21: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	23, // 22: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	24, // 23: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	25, // 24: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	25, // 25: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	13, // 26: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	16, // 27: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	30, // 28: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }

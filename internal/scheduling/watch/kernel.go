@@ -41,7 +41,7 @@ type Processes interface {
 	Warn(signal *tuttiv1.Signal)
 	// HasExited reports whether the script has, even if Exited has yet to be called.
 	HasExited() bool
-	// Count returns how many are left.
+	// Count returns how many are left, but for supervisors that have had no tasks.
 	Count() int
 	// Freeze stops them. It reports whether all have settled, and whether the freeze is spoiled: a shell
 	// may have taken it for its command's end, or something keeps undoing it.

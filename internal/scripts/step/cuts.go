@@ -72,32 +72,39 @@ func cutAmong(ctx context.Context, through []*wire.Endpoint, roster *wire.Roster
 // The first node's are watched at its endpoint if it has one, and otherwise in own.
 func Survey(roster *wire.Roster, first *wire.Endpoint, own *Routes, more ...string) bool {
 	var checks sync.WaitGroup
-	defer checks.Wait()
-	if first == nil {
-		checks.Go(func() { own.Check(append(peersOf(roster, 0), more...)) })
-	}
-	var endpoints []*wire.Endpoint
-	var probes []*wire.Probe
-	for i, endpoint := range roster.Endpoints {
-		if i == 0 {
-			endpoint = first
+	firstTold := true
+	checks.Go(func() {
+		if peers := peersOf(roster, 0); first == nil {
+			own.Check(append(peers, more...))
+		} else if first.Address != "" && peers != nil {
+			firstTold = askToWatch(nil, first, peers) == nil
 		}
-		if peers := peersOf(roster, i); endpoint.GetAddress() != "" && peers != nil {
-			endpoints, probes = append(endpoints, endpoint), append(probes, &wire.Probe{Addresses: peers})
+	})
+	var endpoints []*wire.Endpoint
+	var peers [][]string
+	for i, endpoint := range roster.Endpoints {
+		if theirs := peersOf(roster, i); i > 0 && endpoint.Address != "" && theirs != nil {
+			endpoints, peers = append(endpoints, endpoint), append(peers, theirs)
 		}
 	}
 	told := make([]bool, len(endpoints))
-	tell := func(via forwarders, i int) error {
-		if told[i] {
-			return nil
+	tell := func(via forwarders, i int) (err error) {
+		if !told[i] {
+			err = askToWatch(via, endpoints[i], peers[i])
+			told[i] = err == nil
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
-		defer cancel()
-		err := callFor(ctx, via, endpoints[i:i+1], &wire.Errand{Body: &wire.Errand_Probe{Probe: probes[i]}}, func(*Link, *wire.Reception) error { return nil })
-		told[i] = err == nil
 		return err
 	}
-	return len(endpoints) >= fewestForwarded && callEach(nil, endpoints, true, tell) == nil || callEach(nil, endpoints, false, tell) == nil
+	restTold := len(endpoints) >= fewestForwarded && callEach(nil, endpoints, true, tell) == nil || callEach(nil, endpoints, false, tell) == nil
+	checks.Wait()
+	return firstTold && restTold
+}
+
+func askToWatch(via forwarders, endpoint *wire.Endpoint, addresses []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+	defer cancel()
+	probe := &wire.Errand{Body: &wire.Errand_Probe{Probe: &wire.Probe{Addresses: addresses}}}
+	return callFor(ctx, via, []*wire.Endpoint{endpoint}, probe, func(*Link, *wire.Reception) error { return nil })
 }
 
 // PieceAddresses returns those of the first nodes of a script's other het groups.

@@ -171,8 +171,8 @@ func (d *driver) run(signals <-chan os.Signal) {
 }
 
 func (d *driver) longestGrace() (grace time.Duration) {
-	for _, f := range d.taskSets {
-		grace = max(grace, time.Duration(f.launch.Grace))
+	for _, p := range d.parts {
+		grace = max(grace, time.Duration(p.launch.Grace))
 	}
 	return grace
 }

@@ -6,13 +6,11 @@ import (
 	"math"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -32,6 +30,7 @@ const (
 // A forwarder is the caller's end of one connection, on which each call is a stream.
 type forwarder struct {
 	way     []*wire.Endpoint
+	launch  *wire.Launch
 	once    sync.Once
 	session *yamux.Session
 	err     error
@@ -41,14 +40,14 @@ type forwarder struct {
 type forwarders map[*wire.Endpoint]*forwarder
 
 // chooseForwarders divides endpoints into as many runs as each is long. The first of each forwards to the rest.
-// Through leads to all of them.
-func chooseForwarders(through, endpoints []*wire.Endpoint) forwarders {
+// Through leads to all of them. Launch is nil unless the calls are for tasks.
+func chooseForwarders(through, endpoints []*wire.Endpoint, launch *wire.Launch) forwarders {
 	if len(endpoints) < fewestForwarded {
 		return nil
 	}
 	chosen := forwarders{}
 	for run := range slices.Chunk(endpoints, int(math.Ceil(math.Sqrt(float64(len(endpoints)))))) {
-		first := &forwarder{way: append(slices.Clip(through), run[0])}
+		first := &forwarder{way: append(slices.Clip(through), run[0]), launch: launch}
 		for _, endpoint := range run[1:] {
 			chosen[endpoint] = first
 		}
@@ -56,48 +55,60 @@ func chooseForwarders(through, endpoints []*wire.Endpoint) forwarders {
 	return chosen
 }
 
-// chooseForwarders gives the part's task sets theirs. A piece that can go on without a node has
-// none, as the tasks behind a lost one could not be stopped.
+// chooseForwarders gives the part's task sets theirs. A step on all nodes has those of the survey, which have kept
+// its connections. A piece that can go on without a node has none, as the tasks behind a lost one could not be stopped.
 func (p *Part) chooseForwarders() forwarders {
-	through := p.wayTo(&wire.Endpoint{})
-	var endpoints []*wire.Endpoint
+	if jobspec.Outlives(p.layout.GetOrder().GetTask().GetOnNodeLoss()) {
+		return nil
+	}
+	through, used := p.wayTo(&wire.Endpoint{}), map[*wire.Endpoint]bool{}
 	for _, set := range p.taskSets {
-		if len(set.way) > len(through) && !jobspec.Outlives(p.layout.GetOrder().GetTask().GetOnNodeLoss()) {
-			endpoints = append(endpoints, set.way[len(through)])
+		if len(set.way) > len(through) {
+			used[set.way[len(through)]] = true
 		}
 	}
-	via := chooseForwarders(through, endpoints)
+	endpoints := slices.DeleteFunc(slices.Clone(p.layout.GetRoster().GetEndpoints()), func(e *wire.Endpoint) bool { return !used[e] })
+	via := chooseForwarders(through, endpoints, p.launch)
 	for _, set := range p.taskSets {
 		set.via = via
 	}
 	return via
 }
 
-// open is like the function of that name, through the forwarder of the way's last endpoint if that has one.
-func (all forwarders) open(ctx context.Context, way []*wire.Endpoint) (net.Conn, *Link, error) {
+// ask has the endpoint at the end of a way do an errand, through its forwarder if it has one. That takes one request.
+func (all forwarders) ask(ctx context.Context, way []*wire.Endpoint, errand *wire.Errand) (conn net.Conn, link *Link, answer *wire.Reception, err error) {
 	endpoint := way[len(way)-1]
-	f := all[endpoint]
-	if f == nil {
-		return open(ctx, way)
+	if f := all[endpoint]; f == nil {
+		conn, link, err = open(ctx, way)
+	} else {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, forwardPatience)
+		defer cancel()
+		conn, link, err = f.open(ctx)
+		errand = &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}, Then: errand}
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
-	defer cancel()
-	if f.once.Do(func() { f.session, f.err = openSession(ctx, f.way) }); f.err != nil {
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if answer, err = ask(ctx, conn, link, errand); err != nil {
+		go conn.Close() // A forwarder may have stalled.
+		return nil, nil, nil, err
+	}
+	return conn, link, answer, nil
+}
+
+func (f *forwarder) open(ctx context.Context) (net.Conn, *Link, error) {
+	if f.once.Do(func() { f.session, f.err = f.openSession(ctx) }); f.err != nil {
 		return nil, nil, f.err
 	}
 	stream, err := f.session.OpenStream(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	link := NewLink(stream, stream)
-	if _, err := ask(ctx, stream, link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
-		stream.Close()
-		return nil, nil, err
-	}
-	return stream, link, nil
+	return stream, NewLink(stream, stream), nil
 }
 
-// close must follow every call to open.
+// close must follow every call to ask.
 func (all forwarders) close() {
 	for _, f := range all {
 		if f.session != nil {
@@ -106,15 +117,13 @@ func (all forwarders) close() {
 	}
 }
 
-func openSession(ctx context.Context, way []*wire.Endpoint) (*yamux.Session, error) {
-	conn, link, err := open(ctx, way)
+func (f *forwarder) openSession(ctx context.Context) (*yamux.Session, error) {
+	conn, link, err := open(ctx, f.way)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := ask(ctx, conn, link, &wire.Errand{Body: &wire.Errand_Forward{Forward: true}}); err != nil {
-		conn.Close()
-		return nil, err
-	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	link.Send(&wire.Errand{Body: &wire.Errand_Forward{Forward: true}, Launch: f.launch})
 	return yamux.Client(resumed{conn, link.Rest()}, sessionConfig(), nil)
 }
 
@@ -132,73 +141,3 @@ type resumed struct {
 }
 
 func (r resumed) Read(data []byte) (int, error) { return r.rest.Read(data) }
-
-// Forward is the other end of a forwarder. It returns once the caller has gone, or ctx has ended and so have all the calls.
-func Forward(ctx context.Context, conn net.Conn, link *Link) {
-	link.Send(&wire.Reception{})
-	session, err := yamux.Server(resumed{conn, link.Rest()}, sessionConfig(), nil)
-	if err != nil {
-		return
-	}
-	defer session.Close()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	streams := make(chan *yamux.Stream)
-	go func() {
-		defer close(streams)
-		for stream, err := session.AcceptStream(); err == nil; stream, err = session.AcceptStream() {
-			select {
-			case streams <- stream:
-			case <-ctx.Done():
-				stream.Close()
-			}
-		}
-	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case stream, more := <-streams:
-			if !more {
-				return
-			}
-			calls.Go(func() { forward(ctx, stream) })
-		}
-	}
-}
-
-// forward stays until the caller has closed its end, since the session's end could take the node's last bytes with it.
-// Once the share is being stopped, a caller that is gone is not waited for.
-func forward(ctx context.Context, stream *yamux.Stream) {
-	defer stream.Close()
-	link, errand := NewLink(stream, stream), &wire.Errand{}
-	if link.Receive(errand) != nil || errand.GetOnward() == nil {
-		return
-	}
-	patience, cancel := context.WithTimeout(ctx, forwardPatience)
-	defer cancel()
-	node, _, err := open(patience, []*wire.Endpoint{errand.GetOnward()})
-	if err != nil {
-		link.Send(&wire.Reception{Trouble: strings.ToValidUTF8(err.Error(), "?")})
-		return
-	}
-	link.Send(&wire.Reception{})
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
-		_, _ = io.Copy(node, link.Rest()) // However it ends, the caller or the node is gone.
-		node.Close()
-		_, _ = io.Copy(io.Discard, link.Rest())
-	}()
-	_, _ = io.Copy(stream, node) // The caller can tell from what it was sent.
-	_ = stream.CloseWrite()
-	select {
-	case <-closed:
-		return
-	case <-ctx.Done():
-	}
-	select {
-	case <-closed:
-	case <-time.After(core.KillGrace):
-	}
-}

@@ -20,6 +20,7 @@ type fakeNode struct {
 	*wire.Endpoint
 	supervisors atomic.Int32
 	calls       Calls
+	neighbours  Neighbours
 }
 
 const repeats = 20_000
@@ -55,7 +56,7 @@ func (n *fakeNode) serve(ctx context.Context, conn net.Conn, forward bool) {
 	switch {
 	case link.Receive(errand) != nil:
 	case errand.GetForward() && forward:
-		Forward(ctx, conn, link)
+		n.neighbours.Forward(ctx, conn, link, errand.Launch)
 	case errand.GetAllocator():
 		link.Send(&wire.Reception{})
 		link.Send(&wire.Layout{Wish: wire.Wish_WISH_REQUEUE})
@@ -83,7 +84,7 @@ func TestEachOfManyNodesGetsOneSupervisorWhoseLastWordsArrive(t *testing.T) {
 	for _, forward := range []bool{true, false} {
 		ctx, stop := context.WithCancel(t.Context())
 		nodes, served := fakeNodes(ctx, t, 36, forward)
-		via := chooseForwarders(nil, endpointsOf(nodes))
+		via := chooseForwarders(nil, endpointsOf(nodes), nil)
 		var dials, reads errgroup.Group
 		for _, node := range nodes {
 			dials.Go(func() error {
@@ -150,7 +151,7 @@ func TestACallerHandshakesWithAboutTheRootOfItsNodes(t *testing.T) {
 		for i := range endpoints {
 			endpoints[i] = &wire.Endpoint{}
 		}
-		if got := nodes - len(chooseForwarders(nil, endpoints)); got != direct {
+		if got := nodes - len(chooseForwarders(nil, endpoints, nil)); got != direct {
 			t.Errorf("of %d nodes, %d are called directly, want %d", nodes, got, direct)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	MarkName = "TUTTI_RUN"
 	// SupervisorWord makes the watchdog verb run one agent's tasks of a step.
 	SupervisorWord = "tasks"
+	// FewThreads is for a process that passes messages on. More would spin, and with one it would wait for each system call.
+	FewThreads = "GOMAXPROCS=2"
 	// Chunk is the most input or output in one message, and so the longest line that stays whole.
 	Chunk = 32 << 10
 	// Endurance is how long a step waits for a node that does not answer. It outlasts the usual
@@ -135,7 +138,7 @@ func Self(args ...string) *exec.Cmd {
 // In a group of its own, it is spared when its caller's group is signalled.
 func Supervisor(env []string, tasks int) *exec.Cmd {
 	cmd := Self("watchdog", SupervisorWord)
-	cmd.Env, cmd.Stderr, cmd.SysProcAttr = env, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Env, cmd.Stderr, cmd.SysProcAttr = append(slices.Clip(env), FewThreads), os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	// Each time that a process with threads outgrows its table of descriptors, the kernel stops it for tens of
 	// milliseconds. One high descriptor, set before it has threads, makes the table large enough at no such cost.
 	if files := min(uint64(FilesFor(tasks)), jobenv.CurrentLimits()[syscall.RLIMIT_NOFILE]/2); files > 64 {

@@ -57,7 +57,8 @@ func TestAStepThatLostOnlyItsConnectionAwaitsNoStop(t *testing.T) {
 	t.Parallel()
 	way := playNode(t, &wire.Reception{Trouble: "its job is being stopped"}, &wire.Reception{})
 	part := &Part{Group: &Group{}, Request: &Request{Input: "none"}}
-	part.taskSets = []*taskSet{newTaskSet(way, "n1", part, nil)}
+	part.describe(nil, nil)
+	part.taskSets = []*taskSet{newTaskSet(way, "n1", part)}
 	ended := make(chan int)
 	go func() {
 		code, _ := (&Job{Warn: func(string) {}}).drive([]*Part{part}, []*task{{part: part}})

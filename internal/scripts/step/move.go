@@ -158,16 +158,10 @@ func (c *Call) Close() error {
 
 // connectForwarded is connect through a forwarder. A supervisor whose answer comes too late gets no launch.
 func (s *taskSet) connectForwarded(ctx context.Context) error {
-	conn, link, err := s.via.open(ctx, s.way)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
-	defer cancel()
 	errand := s.errand()
-	errand.Call = rand.Text()
-	if _, err := ask(ctx, conn, link, errand); err != nil {
-		go conn.Close()
+	errand.Call, errand.Launch = rand.Text(), nil // The forwarder has that.
+	conn, link, _, err := s.via.ask(ctx, s.way, errand)
+	if err != nil {
 		return err
 	}
 	s.call = newCall(errand.Call, conn, link, nil)

@@ -157,7 +157,7 @@ func callEach(through, endpoints []*wire.Endpoint, forwarded bool, call func(via
 	var calls errgroup.Group
 	var via forwarders
 	if forwarded {
-		via = chooseForwarders(through, endpoints)
+		via = chooseForwarders(through, endpoints, nil)
 		defer via.close()
 	}
 	if via == nil {
@@ -176,15 +176,11 @@ func call(ctx context.Context, via forwarders, way []*wire.Endpoint, talk func(*
 }
 
 func callFor(ctx context.Context, via forwarders, way []*wire.Endpoint, errand *wire.Errand, talk func(*Link, *wire.Reception) error) error {
-	conn, link, err := via.open(ctx, way)
+	conn, link, reception, err := via.ask(ctx, way, errand)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	reception, err := ask(ctx, conn, link, errand)
-	if err != nil {
-		return err
-	}
 	return talk(link, reception)
 }

@@ -56,6 +56,7 @@ func (r *Request) umask() uint32 { return *cmp.Or(r.Umask, &jobenv.Self().Umask)
 type Part struct {
 	*Group
 	*Request
+	launch   *wire.Launch
 	taskSets []*taskSet
 	// origin is the position of the node that its variables describe.
 	origin int32
@@ -140,6 +141,8 @@ func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 	roster := p.layout.Roster
 	p.origin = p.positionOf(jobenv.Value(p.Env, "SLURMD_NODENAME"))
 	_, crowded := hostsOf(tasks)
+	p.describe(env, world)
+	p.launch.Crowded = crowded && p.MPI == Daemons
 	byEndpoint := map[int32]*taskSet{}
 	for _, t := range tasks {
 		if t.part != p {
@@ -147,8 +150,7 @@ func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 		}
 		endpoint := roster.Endpoint[t.node]
 		if byEndpoint[endpoint] == nil {
-			byEndpoint[endpoint] = newTaskSet(p.wayTo(roster.Endpoints[endpoint]), t.Node, p, env)
-			byEndpoint[endpoint].launch.World, byEndpoint[endpoint].launch.Crowded = world, crowded && p.MPI == Daemons
+			byEndpoint[endpoint] = newTaskSet(p.wayTo(roster.Endpoints[endpoint]), t.Node, p)
 			p.taskSets = append(p.taskSets, byEndpoint[endpoint])
 		}
 		f := byEndpoint[endpoint]

@@ -27,7 +27,8 @@ type taskSet struct {
 	call   *Call
 	name   string // that of its first node
 	group  *Group
-	launch *wire.Launch
+	// common is the launch of its whole part, which goes ahead. Launch has what is its own, and starts the tasks.
+	common, launch *wire.Launch
 
 	// supervisor is nil unless it is on the caller's own agent.
 	supervisor *exec.Cmd
@@ -40,13 +41,20 @@ type taskSet struct {
 	dropped chan struct{}
 }
 
-func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskSet {
-	launch := &wire.Launch{
-		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
-		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits, RelaysWishes: len(way) > 0,
-		Grace: max(r.Group.layout.GetOrder().GetTask().GetGrace(), int64(core.KillGrace)),
+// describe makes the launch that all of a part's agents share.
+func (p *Part) describe(env []string, world *wire.World) {
+	p.launch = &wire.Launch{
+		Args: JoinWords(p.Args), Env: JoinWords(env), Path: []byte(p.Path), Dir: []byte(p.Dir), World: world,
+		Unbuffered: p.Unbuffered, Umask: int32(p.umask()), Limits: jobenv.Self().Limits,
+		Grace: max(p.layout.GetOrder().GetTask().GetGrace(), int64(core.KillGrace)),
 	}
-	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{})}
+}
+
+func newTaskSet(way []*wire.Endpoint, name string, p *Part) *taskSet {
+	return &taskSet{
+		way: way, name: name, group: p.Group, common: p.launch, launch: &wire.Launch{RelaysWishes: len(way) > 0},
+		more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{}),
+	}
 }
 
 // connect reaches a supervisor, and starts no task. Late is as for Dial.
@@ -59,7 +67,9 @@ func (s *taskSet) connect(ctx context.Context, late time.Duration) error {
 			return err
 		}
 		s.link, s.close, s.supervisor = NewLink(in, out), out.Close, supervisor
-		return supervisor.Start()
+		err := supervisor.Start()
+		s.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: s.common}})
+		return err
 	}
 	if trouble := s.way[len(s.way)-1].Trouble; trouble != "" {
 		return errors.New(trouble)
@@ -77,7 +87,7 @@ func (s *taskSet) connect(ctx context.Context, late time.Duration) error {
 }
 
 func (s *taskSet) errand() *wire.Errand {
-	return &wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}}
+	return &wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}, Launch: s.common}
 }
 
 func (s *taskSet) dial(ctx context.Context, late time.Duration) (net.Conn, *Link, error) {

@@ -17,7 +17,7 @@ import (
 // A script may run through an upgrade. Its watchdogs are then still the old program, whose file
 // is gone, and its srun is the new one. So the agent lends out the program that the script's
 // watchdog runs, and the caller turns into that.
-const Version = 2
+const Version = 3
 
 // lendPoll is how often a caller looks for an agent that is restarting.
 const lendPoll = 200 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
+	"runtime/debug"
 	"strings"
 
 	"tutti/internal/contract/wire"
@@ -13,10 +13,60 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// receive does the errand of a caller that has shown the endpoint's key. Ctx ends when the share is stopped.
-func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Routes, calls *step.Calls) {
-	link, errand := step.NewLink(conn, conn), &wire.Errand{}
-	if link.Receive(errand) != nil {
+// A receiver does the errands that come to a share's endpoint.
+type receiver struct {
+	// env is the supervisors' environment.
+	env        []string
+	routes     step.Routes
+	calls      step.Calls
+	neighbours step.Neighbours
+	// spare has the supervisor that was started ahead, until a step takes it.
+	spare chan *started
+}
+
+// newReceiver starts a supervisor for the job's first step, with room for so many tasks. Ctx ends when the share is stopped.
+func newReceiver(ctx context.Context, env []string, tasks int) *receiver {
+	debug.SetGCPercent(400) // A start's handshakes then need no collection.
+	r := &receiver{env: env, spare: make(chan *started, 1)}
+	r.spare <- startSupervisor(step.Supervisor(env, tasks))
+	context.AfterFunc(ctx, func() { r.takeSpare().dismiss() })
+	go r.routes.Watch(ctx)
+	return r
+}
+
+// takeSpare returns nil if it has been taken, or has gone.
+func (r *receiver) takeSpare() *started {
+	select {
+	case spare := <-r.spare:
+		if spare.isWaiting() {
+			return spare
+		}
+		spare.dismiss()
+	default:
+	}
+	return nil
+}
+
+// nextErrand answers probes until another errand comes. It returns nil if none does.
+func (r *receiver) nextErrand(ctx context.Context, conn net.Conn, link *step.Link) *wire.Errand {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for {
+		errand := &wire.Errand{}
+		if link.Receive(errand) != nil {
+			return nil
+		}
+		if errand.GetProbe() == nil {
+			return errand
+		}
+		link.Send(&wire.Reception{CutOff: r.routes.Check(errand.GetProbe().Addresses)})
+	}
+}
+
+// receive does the errand of a caller that has shown the endpoint's key.
+func (r *receiver) receive(ctx context.Context, conn net.Conn) {
+	link, env := step.NewLink(conn, conn), r.env
+	errand := r.nextErrand(ctx, conn, link)
+	if errand == nil {
 		return
 	}
 	var next net.Conn
@@ -33,10 +83,7 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
 	case *wire.Errand_Forward:
-		step.Forward(ctx, conn, link)
-		return
-	case *wire.Errand_Probe:
-		link.Send(&wire.Reception{CutOff: routes.Check(body.Probe.Addresses)})
+		r.neighbours.Forward(ctx, conn, link, errand.Launch)
 		return
 	case *wire.Errand_Sound:
 		if step.Stopping(jobenv.Value(env, step.MarkName)) {
@@ -45,18 +92,21 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 		link.Send(reception)
 		return
 	case *wire.Errand_Move:
-		if err = calls.Move(errand.Call, conn, link); err == nil {
+		if err = r.calls.Move(errand.Call, conn, link); err == nil {
 			return
 		}
 	default:
 		var caller io.ReadWriter = conn
 		if errand.Call != "" {
-			call, done := calls.Take(ctx, errand.Call, conn, link)
+			call, done := r.calls.Take(ctx, errand.Call, conn, link)
 			defer done()
 			caller, link = call, step.NewLink(call, call)
 		}
-		supervisor := step.Supervisor(env, int(errand.GetTasks()))
-		if died := attend(caller, link, supervisor, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
+		supervisor := r.takeSpare()
+		if supervisor == nil {
+			supervisor = startSupervisor(step.Supervisor(env, int(errand.GetTasks())))
+		}
+		if died := supervisor.attend(caller, link, errand.Launch, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
 			os.Exit(1) //nolint:gocritic // The watchdog takes that for a failure of its node.
 		}
 		return
@@ -67,29 +117,4 @@ func receive(ctx context.Context, conn net.Conn, env []string, routes *step.Rout
 	}
 	link.Send(reception)
 	step.Splice(conn, link.Rest(), next)
-}
-
-// attend joins a caller to a new supervisor, until that exits. It reports whether that crashed, or was killed but not for memory.
-func attend(conn io.ReadWriter, link *step.Link, supervisor *exec.Cmd, memory step.OOMWatch) (died bool) {
-	supervisor.Stdout = conn
-	orders, err := supervisor.StdinPipe()
-	if err == nil {
-		err = supervisor.Start()
-	}
-	if err != nil {
-		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: err.Error()}})
-		_, _ = io.Copy(io.Discard, conn) // Closing with the launch unread could lose the refusal.
-		return false
-	}
-	go func() {
-		_, _ = io.Copy(orders, link.Rest()) // However it ends, the caller is gone.
-		orders.Close()
-		_, _ = io.Copy(io.Discard, link.Rest()) // Closing with orders unread could lose the last word.
-	}()
-	_ = supervisor.Wait() // A broken connection is an error too.
-	if memory.Explains(supervisor.ProcessState) {
-		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: step.ErrOutOfMemory.Error()}})
-		return false
-	}
-	return !supervisor.ProcessState.Success()
 }

@@ -47,7 +47,7 @@ func TestASupervisorThatIsKilledForMemoryLosesNoNode(t *testing.T) {
 		died := make(chan bool, 1)
 		go func() {
 			defer node.Close()
-			died <- attend(node, step.NewLink(node, node), exec.Command("sh", "-c", "kill -9 $$"), func() bool { return ranOut })
+			died <- startSupervisor(exec.Command("sh", "-c", "kill -9 $$")).attend(node, step.NewLink(node, node), nil, func() bool { return ranOut })
 		}()
 		news := &wire.FromTasks{}
 		_ = step.NewLink(caller, io.Discard).Receive(news) // A lost node says nothing.

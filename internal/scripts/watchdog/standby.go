@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,8 +58,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 		return nil
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	routes, calls := &step.Routes{}, &step.Calls{}
-	go routes.Watch(ctx)
+	receiver := newReceiver(ctx, env, int(slices.Max(append(order.Setting.Cpus, 1)))*len(order.Nodes))
 	var callers sync.WaitGroup
 	for unknown := make(chan struct{}, strangers); ; {
 		conn, err := listener.Accept()
@@ -76,7 +76,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 			cancel()
 			<-unknown
 			if err == nil {
-				receive(ctx, conn, env, routes, calls)
+				receiver.receive(ctx, conn)
 			}
 		})
 	}

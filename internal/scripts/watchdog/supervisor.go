@@ -3,12 +3,15 @@ package watchdog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -18,6 +21,15 @@ import (
 // inputBacklog is how many pieces of standard input one task may leave unread
 // before it holds up the others.
 const inputBacklog = 2048
+
+// launchedName is the name that a supervisor takes once it has its launch.
+const launchedName = "tutti-tasks"
+
+// awaitsLaunch reports whether a process is a supervisor that has had no tasks.
+func awaitsLaunch(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/comm")) // One that has ended has no role either.
+	return string(name) != launchedName+"\n" && roleOf(pid) == supervisorRole
+}
 
 // A supervisor is the process above one step's tasks on one agent. It has the owner's
 // rights, and is itself below a watchdog, so the job's terms bind it. It stays until
@@ -51,23 +63,28 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &supervisor{grace: grace, link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
-	first := &wire.ToTasks{}
-	if s.link.Receive(first) != nil || len(first.GetLaunch().GetTasks()) == 0 {
-		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
+	launch := &wire.Launch{}
+	for len(launch.Tasks) == 0 {
+		order := &wire.ToTasks{}
+		if s.link.Receive(order) != nil || order.GetLaunch() == nil {
+			return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
+		}
+		proto.Merge(launch, order.GetLaunch())
 	}
-	complete(first.GetLaunch())
-	told := time.Duration(first.GetLaunch().Grace)
+	_ = os.WriteFile("/proc/self/comm", []byte(launchedName), 0) // Its tasks show that too.
+	complete(launch)
+	told := time.Duration(launch.Grace)
 	s.grace = max(s.grace, told)
 	s.leastGrace, s.mostGrace = max(told, core.KillGrace), max(s.grace, cmp.Or(told, core.LongestGrace))
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
-	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
+	release := step.TakeDevices(mark, launch.GetDevices())
 	last := &wire.FromTasks{Body: &wire.FromTasks_Done{Done: true}}
-	if err := s.start(first.GetLaunch()); err != nil {
+	if err := s.start(launch); err != nil {
 		last.Body = &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}
 	}
 	endRelay := func() {}
-	if first.GetLaunch().RelaysWishes {
+	if launch.RelaysWishes {
 		endRelay = s.relayWishes(mark)
 	}
 	s.watch(orders, terminated, step.Stopping(mark))

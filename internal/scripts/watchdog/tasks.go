@@ -27,7 +27,7 @@ func (s *supervisor) start(launch *wire.Launch) error {
 		return err
 	}
 	// Its threads and its collector would compete with the tasks for the node's CPUs.
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), starters))
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), starters, len(launch.Tasks)+1))
 	debug.SetGCPercent(800)
 	syscall.Umask(int(launch.Umask))
 	path, args, env, err := command(launch)

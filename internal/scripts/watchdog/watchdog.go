@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -162,7 +163,9 @@ func (w *watchdog) HasExited() bool {
 func (w *watchdog) Warn(signal *tuttiv1.Signal) { w.signaller.warnings <- signal }
 
 // Count implements watch.Processes.
-func (w *watchdog) Count() int { return len(glimpse()) }
+func (w *watchdog) Count() int {
+	return len(slices.DeleteFunc(glimpse(), func(p stat) bool { return awaitsLaunch(p.pid) }))
+}
 
 // Kill implements watch.Processes.
 func (w *watchdog) Kill() { w.tree.kill() }
@@ -180,8 +183,8 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 	defer w.witness.file.Close()
 	w.outOfMemory = watchOOM(w.order, w.tree.cgroup)
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
-	if !standsBy(w.order) {
-		cmd.Env = []string{oneThread}
+	if cmd.Env = []string{oneThread}; standsBy(w.order) {
+		cmd.Env = []string{step.FewThreads}
 	}
 	cue, cueErr := w.openWait()
 	said, say, err := os.Pipe()
