@@ -8,6 +8,8 @@
 package core
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
@@ -157,6 +159,9 @@ type SchedulerEnv interface {
 	Faultless() bool
 }
 
+// PlanPatience is how long the parent waits to hear when a part that has not been submitted would start.
+const PlanPatience = 5 * time.Second
+
 // A Call is one authenticated request.
 type Call struct {
 	User  string
@@ -171,7 +176,19 @@ type Call struct {
 	NoRoom error
 	// Revoked, unless it is nil, refuses a caller whose credential has been revoked since the call came.
 	Revoked func() error
+	// Workers belongs to the driver, and may be nil. InTurn uses it.
+	Workers func(work func()) error
 	// Done belongs to the driver, and must not block. The host calls it once.
 	// Build, if there is no error, gives the response on any goroutine.
 	Done func(build func() proto.Message, err error)
+}
+
+// InTurn does long work for a question, in the background, once one of the few workers that all callers share is free.
+// If none is in time, or the caller has gone, it returns what to reply.
+func (c *Call) InTurn(work func()) error {
+	if c.Workers == nil {
+		work()
+		return nil
+	}
+	return c.Workers(work)
 }

@@ -21,7 +21,11 @@ func (h *host) Browse(read func(core.Archive), done func()) {
 func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
 	var response proto.Message
 	var err error
-	h.Browse(func(rows core.Archive) { response, err = read(rows) }, func() { h.outputs.give(replyOf(call, response, err)) })
+	h.Browse(func(rows core.Archive) {
+		if refusal := call.InTurn(func() { response, err = read(rows) }); refusal != nil {
+			err = refusal
+		}
+	}, func() { h.outputs.give(replyOf(call, response, err)) })
 }
 
 // browse starts the browsers whose rows are on disk.

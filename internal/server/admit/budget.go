@@ -26,7 +26,22 @@ func (b *Budget) Claim(user string, size int64) bool {
 	return true
 }
 
-// Return gives back what Claim granted.
+// Charge is Claim for memory that cannot be refused.
+func (b *Budget) Charge(user string, size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.free -= size
+	b.used[user] += size
+}
+
+// Overdrawn reports whether the user has more than Claim would now grant.
+func (b *Budget) Overdrawn(user string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used[user] > max(b.free, 0)
+}
+
+// Return gives back what Claim granted, or Charge took.
 func (b *Budget) Return(user string, size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -15,11 +15,13 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/server/admit"
 )
 
 // A codec decodes requests warily, and encodes responses in the usual way.
 type codec struct {
 	connect.Codec
+	workers *admit.Pool
 	// count says how many messages data holds, without decoding it. An empty one
 	// takes two bytes to send and over a hundred to hold, so a limit on a request's
 	// size does not by itself bound its memory.
@@ -27,26 +29,46 @@ type codec struct {
 	decode func(data []byte, request proto.Message) error
 }
 
-func newCodecs() []connect.Codec {
+func newCodecs(workers *admit.Pool) []connect.Codec {
 	return []connect.Codec{
 		// Unknown fields would be stored with a job, past every check on its contents.
-		codec{connectproto.NewBinaryCodec(), countBinary, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal},
-		codec{connectproto.NewJSONCodec(), countJSON, decodeJSON},
+		codec{connectproto.NewBinaryCodec(), workers, countBinary, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal},
+		codec{connectproto.NewJSONCodec(), workers, countJSON, decodeJSON},
 	}
 }
 
-func (c codec) UnmarshalRead(_ context.Context, in io.Reader, request any) error {
+// longMessage is the size in bytes from which a message waits for a worker. Less takes about a millisecond.
+const longMessage = 128 << 10
+
+func (c codec) inTurn(ctx context.Context, size int, work func() error) (err error) {
+	if size < longMessage {
+		return work()
+	} else if !c.workers.Run(ctx, visitOf(ctx).caller.User, func() { err = work() }) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// MarshalWrite is given a buffer, so no worker waits for a client.
+func (c codec) MarshalWrite(ctx context.Context, out io.Writer, answer any) error {
+	return c.inTurn(ctx, visitOf(ctx).sending, func() error { return c.Codec.MarshalWrite(ctx, out, answer) })
+}
+
+func (c codec) UnmarshalRead(ctx context.Context, in io.Reader, request any) error {
 	var data bytes.Buffer
 	if _, err := io.Copy(&data, in); err != nil {
 		return err
 	}
-	message := request.(proto.Message)
-	if n := c.count(data.Bytes(), message.ProtoReflect().Descriptor()); n >= tooDeep {
+	return c.inTurn(ctx, data.Len(), func() error { return c.decodeWarily(data.Bytes(), request.(proto.Message)) })
+}
+
+func (c codec) decodeWarily(data []byte, message proto.Message) error {
+	if n := c.count(data, message.ProtoReflect().Descriptor()); n >= tooDeep {
 		return errors.New("the request has alternatives within alternatives")
 	} else if n > endpoint.MaxMessages {
 		return fmt.Errorf("the request has %d jobs, pieces and scripts, and the limit is %d", n, endpoint.MaxMessages)
 	}
-	return c.decode(data.Bytes(), message)
+	return c.decode(data, message)
 }
 
 // A piece may hold pieces, so a request could nest deeply enough to use up the stack. One that is

@@ -24,18 +24,15 @@ type answer struct {
 
 // exchange has the replica serve requests in order, and returns an answer for each.
 // It fails as a whole if they were shed, or if this replica could not serve them.
-//
-// An admin who acts for an owner waits in that owner's line.
 func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests ...proto.Message) ([]answer, error) {
-	v := visitOf(ctx)
-	user := v.caller.User
-	if v.caller.Admin && owner != "" {
-		user = owner
+	v, user := visitOf(ctx), lineOf(ctx, owner)
+	if l == &g.lanes.changes && !v.changed.Swap(true) && g.answers.Overdrawn(v.caller.User) {
+		return nil, g.shed(ctx, v.caller.User)
 	}
 	answers, err := g.await(ctx, v, l, user, requests...)
 	if err != nil {
 		return nil, err
-	} else if answers == nil {
+	} else if answers == nil || errors.Is(answers[0].err, errNoWorker) {
 		return nil, g.shed(ctx, user)
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
@@ -43,6 +40,26 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 		g.metrics.countFailure(a.err)
 	}
 	return answers, g.unserved(answers, info.ResponseHeader())
+}
+
+// lineOf returns the user in whose line a request waits. An admin who acts for an owner waits in that owner's.
+func lineOf(ctx context.Context, owner string) string {
+	if caller := visitOf(ctx).caller; !caller.Admin || owner == "" {
+		return caller.User
+	}
+	return owner
+}
+
+var errNoWorker = errors.New("no worker has come free in time")
+
+// inTurn has a worker do something for a question, unless none is free in time or its asker has gone.
+func (g *Gateway) inTurn(ctx context.Context, user string, work func()) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if !g.workers.Run(ctx, user, work) {
+		return errNoWorker
+	}
+	return nil
 }
 
 // await puts requests in a user's line. It returns no answers if they were shed.
@@ -60,6 +77,7 @@ func (g *Gateway) await(ctx context.Context, v *visit, l *lane, user string, req
 		}
 		return nil
 	}
+	inTurn := func(work func()) error { return g.inTurn(ctx, user, work) }
 	for i, request := range requests {
 		done := func(build func() proto.Message, err error) {
 			answers[i] = answer{build, err}
@@ -72,7 +90,7 @@ func (g *Gateway) await(ctx context.Context, v *visit, l *lane, user string, req
 				served <- true
 			}
 		}
-		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Revoked: revoked, Done: done}
+		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Revoked: revoked, Workers: inTurn, Done: done}
 		if len(calls) > 1 {
 			calls[i].Batch = calls[0]
 		}

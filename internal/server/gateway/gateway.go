@@ -1,6 +1,6 @@
 // Package gateway serves the API of one replica. It authenticates requests, admits
 // them fairly, and hands them to the replica's loop as calls. Decoding, building
-// and encoding all happen on the requests' own goroutines.
+// and encoding all happen on the requests' own goroutines, of which only a few at a time do much of that.
 package gateway
 
 import (
@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/http/pprof"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Gateway struct {
 	monitored map[string]bool
 	// budget is for requests.
 	budget, answers *admit.Budget
+	// workers do whatever a call can make long, outside the loop: decoding, reading the archive, building and encoding.
+	workers *admit.Pool
 	// longListings has a key for each user whose last listing had over longListing jobs.
 	longListings sync.Map
 	mux          *http.ServeMux
@@ -75,14 +78,15 @@ func New(credential *pki.Credential, s *site.Site, log *slog.Logger, wake func()
 		lanes:      newLanes(wake),
 		budget:     admit.NewBudget(memoryBudget),
 		answers:    admit.NewBudget(answerBudget),
+		workers:    admit.NewPool(runtime.GOMAXPROCS(0) / 2),
 		mux:        http.NewServeMux(),
 		errors:     connecthttp.NewErrorWriter(),
 	}
 	g.forwarders = g.newForwarders()
-	server := connect.NewServer()
+	server := connect.NewServer(g.countAnswers)
 	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
 	connecthttp.Mount(g.mux, server,
-		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
+		connecthttp.WithCodecs(newCodecs(g.workers)...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
 	g.Monitor(endpoint.ReadyPath, http.HandlerFunc(g.serveReady))
 	g.mux.HandleFunc("GET "+endpoint.DirectoryPath, g.serveDirectory)
 	g.mux.HandleFunc("GET "+endpoint.RevokedReplicasPath, g.serveRevokedReplicas)
@@ -128,6 +132,11 @@ type visit struct {
 	over context.Context
 	// refusal authenticates the caller again, whose credential may be revoked or expire while a stream lasts.
 	refusal func() error
+	// changed is set once the request may have changed something.
+	changed atomic.Bool
+	// prepaid is what its answer already counts for, and sending is the size of that.
+	prepaid int64
+	sending int
 }
 
 type visitKey struct{}
@@ -136,6 +145,7 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 
 // ServeHTTP refuses what it can before it reads a request's body.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w = impatientWriter{w, readerPatience}
 	caller, forwarded, err := g.authenticate(r)
 	if err != nil {
 		g.refuse(w, r, err)
@@ -166,9 +176,6 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v.refusal = func() error {
 		_, _, err := g.authenticate(r)
 		return err
-	}
-	if isCall(r) && !isStream(r) {
-		w = impatientWriter{w, readerPatience}
 	}
 	if forwarded || !g.forward(w, r) {
 		g.serveHere(w, r, caller)

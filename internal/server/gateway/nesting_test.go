@@ -15,7 +15,7 @@ func TestDeeplyNestedPiecesAreRefusedUndecoded(t *testing.T) {
 	for depth := range 100 {
 		data, err := proto.Marshal(&tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{piece}}})
 		if err == nil {
-			err = newCodecs()[0].UnmarshalRead(t.Context(), bytes.NewReader(data), &tuttiv1.SubmitRequest{})
+			err = newCodecs(nil)[0].UnmarshalRead(t.Context(), bytes.NewReader(data), &tuttiv1.SubmitRequest{})
 		}
 		if depth <= 2 && err != nil || depth >= mostDepth && (err == nil || !strings.Contains(err.Error(), "within alternatives")) {
 			t.Fatalf("at depth %d: %v", depth, err)

@@ -30,3 +30,30 @@ func TestAClientThatStopsReadingIsCutOff(t *testing.T) {
 		t.Errorf("the write has ended with %v, or not at all", err)
 	}
 }
+
+func TestAStreamOfSmallPagesIsCutOffToo(t *testing.T) {
+	t.Parallel()
+	last := make(chan error, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(plain http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(plain).Flush()
+		for w := (impatientWriter{plain, 100 * time.Millisecond}); ; w.Flush() {
+			if _, err := w.Write(make([]byte, 1000)); err != nil {
+				last <- err
+				return
+			}
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	select {
+	case <-last:
+	case <-time.After(30 * time.Second):
+		t.Error("small pages that nobody reads are waited for")
+	}
+}

@@ -25,16 +25,12 @@ func one[Response proto.Message](ctx context.Context, g *Gateway, l *lane, owner
 	if answers[0].err != nil {
 		return none, answers[0].err
 	}
-	// Only a question can have so large an answer, so nothing has been changed.
-	response := answers[0].build()
-	size := proto.Size(response)
-	if size > endpoint.MaxAnswerBytes {
-		return none, connect.Errorf(connect.CodeResourceExhausted, "the answer would pass %d MiB: ask about fewer jobs", endpoint.MaxAnswerBytes>>20)
-	}
-	if l != &g.lanes.changes {
-		if err := g.claimAnswer(ctx, size); err != nil {
-			return none, err
-		}
+	var response proto.Message
+	build := func() { response = answers[0].build() }
+	if l == &g.lanes.changes || l == &g.lanes.lookups {
+		build()
+	} else if g.inTurn(ctx, lineOf(ctx, owner), build) != nil {
+		return none, g.shed(ctx, lineOf(ctx, owner))
 	}
 	return response.(Response), nil
 }
@@ -79,6 +75,9 @@ func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1
 
 func (s service) Change(ctx context.Context, r *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) {
 	if err := checkIDs(r.Ids, endpoint.MaxChangedIDs); err != nil {
+		return nil, err
+	}
+	if err := s.prepay(ctx, len(r.Ids)); err != nil {
 		return nil, err
 	}
 	slices.Sort(r.Ids) // It spares the leader's loop that.
