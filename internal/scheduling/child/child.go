@@ -50,6 +50,7 @@ type Child struct {
 	lobby      *lobby.Lobby
 	dispatcher dispatcher
 	estimator  estimator
+	whatIfs    whatIfs
 	forecaster forecaster
 	preparer   preparer
 	keeper     keeper
@@ -103,7 +104,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
 	c.link.Marks = func() *wire.JobNews { return c.lobby.Marks(core.ParentGroup) }
-	c.link.quotePrepared = c.book.quotePrepared
+	c.link.quotePrepared, c.link.putOff = c.book.quotePrepared, c.putOffWhatIf
 	c.keeper.Child, c.link.Reserve, c.link.AllowEpilogs = c, c.keeper.reserve, c.epilogs.allow
 	c.planner.ReserveWith(&c.keeper)
 	return c
@@ -166,6 +167,7 @@ func (c *Child) Advance() core.Time {
 	} else {
 		c.forgoPlan(now)
 	}
+	c.planWhatIfs()
 	c.forecastArrivals()
 	next := c.fleet.Advance()
 	if c.preparer.behind() || c.fleet.AnyLeft() {

@@ -47,7 +47,7 @@ func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 		}
 		// A rough estimate takes no account of admin priority, or of agents that have yet to report.
 		if o.plan == nil && (c.planner.Tree.Len() < longQueue || !c.fleet.Settled()) || len(unplanned) == maxRough || e.Priority != 0 {
-			s.waiting = append(s.waiting, use)
+			c.awaitPlan(use)
 			return
 		}
 		unplanned = append(unplanned, e)
@@ -57,20 +57,6 @@ func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 		s.waiting = append(s.waiting, func(outlook) {})
 	}
 	use(o)
-}
-
-// estimateExactly plans, in the background, as far as an entry that is queued
-// only for the moment.
-func (c *Child) estimateExactly(e *planner.Entry, use func(estimate)) {
-	now := c.env.Now()
-	p, fill := c.newPlan(now, e)
-	c.env.Background(fill, func() {
-		est := outlook{now: now, plan: p}.of(e)
-		if est.start == now && !e.IsPart() {
-			est.reason = "there is room now"
-		}
-		use(est)
-	})
 }
 
 // answerEstimates tells the parent about those of its waiting workflows that are queued here.

@@ -25,6 +25,8 @@ const (
 	planLooks = 4 << 20
 	// settlePatience is how long after a leader starts questions wait for its agents.
 	settlePatience = fleet.NewsPatience
+	// A question goes without estimates once it has waited planPatience for a plan.
+	planPatience = 3 * time.Second
 )
 
 // A fullPlan is a plan of the whole queue. It is made in the background, and
@@ -97,8 +99,8 @@ func (c *Child) usablePlan() *fullPlan {
 }
 
 // newPlan copies the plan's inputs. The function that it returns may run on any goroutine,
-// and gives the plan its slots: those of the whole queue, or only that of the entry stop.
-func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
+// and gives the plan its slots: those of the whole queue, or only those of the entries that are wanted by then.
+func (c *Child) newPlan(now core.Time, wanted map[*planner.Entry]bool) (*fullPlan, func()) {
 	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), absent: c.absences(), calendar: c.calendar, slotEnds: c.planner.SlotEnds()}
 	p.now, p.lacksParts = now, c.planner.LacksParts() || c.link.awaiting.Pending()
 	var rehearsal *forecast.Rehearsal
@@ -106,24 +108,36 @@ func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) 
 		rehearsal = c.rehearsalOf(front)
 	}
 	snapshot, size := c.planner.Snapshot(int64(now)), c.planner.Tree.Len()
-	if stop != nil {
-		size = 1
-	}
 	return p, func() {
+		if wanted != nil {
+			size = len(wanted)
+		}
 		if rehearsal != nil {
 			p.rehearsed = rehearsal.Play()
 		}
 		p.slots = make(map[uint64]slot, size)
 		var tally fairshare.Tally[*planner.Entry]
 		for e, s := range snapshot.Plan(planLooks) {
-			if at := (place{tally.Next(snapshot.Item()), snapshot.Item().Priority}); stop == nil || e == stop {
+			if at := (place{tally.Next(snapshot.Item()), snapshot.Item().Priority}); wanted == nil || wanted[e] {
 				p.slots[e.ID] = slot{s.Start, s.Ahead, at}
 			}
-			if e == stop {
+			if wanted != nil && len(p.slots) == size {
 				break
 			}
 		}
 	}
+}
+
+// awaitPlan calls use once, with the next plan or with none.
+func (c *Child) awaitPlan(use func(outlook)) {
+	patience := &timers.Timer{}
+	c.after(patience, planPatience, func() { use(outlook{now: c.env.Now()}) })
+	c.estimator.waiting = append(c.estimator.waiting, func(o outlook) {
+		if patience.Pending() {
+			c.timers.Stop(patience)
+			use(o)
+		}
+	})
 }
 
 func (c *Child) refreshPlan(now core.Time) {

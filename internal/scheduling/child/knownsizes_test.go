@@ -1,48 +1,14 @@
 package child
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"testing"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
-
-// A starvedEnv gets none of its background work done, once it is starved.
-type starvedEnv struct {
-	*coretest.Env
-	starved bool
-}
-
-func (e *starvedEnv) Background(work, done func()) {
-	if !e.starved {
-		e.Env.Background(work, done)
-	}
-}
-
-// A plan that does not end stands for that of a huge queue on a busy host.
-func TestKnownAListingWaitsForAPlanHoweverLongThatTakes(t *testing.T) {
-	r := rigOf(t, crowdedSite)
-	env := &starvedEnv{Env: r.host}
-	r.leadIn(env)
-	for range 2 {
-		r.submit(spec("ann", 2000, 3600, 3600))
-	}
-	env.starved = true
-	answer := coretest.Call(r.Child, "ann", &tuttiv1.ListRequest{})
-	r.until(11)
-	call[*tuttiv1.ListResponse](r, &tuttiv1.ListRequest{SkipEstimates: true})
-	var wrong error
-	if !answer.Done {
-		wrong = errors.New("a listing has had no answer for 11 s")
-	}
-	knownbug.Expect(t, "E39", wrong)
-}
 
 // Memory stands for time, which a busy machine would blur.
 func TestKnownEachUrgentHoldWorksThroughAllVictims(t *testing.T) {

@@ -39,6 +39,8 @@ type link struct {
 	estimate func(*wire.AskEstimates)
 	// quotePrepared returns nil unless an Ask is about a hold that has left the queue to be prepared.
 	quotePrepared func(*wire.Ask) *wire.Quote
+	// putOff reports whether it has kept a precise Ask for later.
+	putOff func(*wire.Ask) bool
 
 	session uint64
 	// rewatch is pending while a new session has yet to mention the parts that wait.
@@ -117,7 +119,9 @@ func (l *link) Ask(m *wire.Ask) {
 		return
 	}
 	l.renumber(m.Part)
-	l.planner.Ask(m)
+	if !m.Precise || !l.putOff(m) {
+		l.planner.Ask(m)
+	}
 }
 
 func (l *link) Withdraw(job uint64)               { l.planner.Withdraw(job) }

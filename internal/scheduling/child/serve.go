@@ -116,7 +116,17 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 		return nil
 	}
 	j.Enqueue()
-	c.estimateExactly(&j.Entry, func(est estimate) {
+	p, fill := c.newPlan(c.env.Now(), map[*planner.Entry]bool{&j.Entry: true})
+	var refusal error
+	c.env.Background(func() { refusal = call.InTurn(fill) }, func() {
+		if refusal != nil {
+			c.env.Reply(call, nil, refusal)
+			return
+		}
+		est := outlook{now: p.now, plan: p}.of(&j.Entry)
+		if est.start == p.now {
+			est.reason = "there is room now"
+		}
 		c.env.Reply(call, &tuttiv1.PlanResponse{Start: est.start.Seconds(), Reason: est.reason, Forecast: est.shown()}, nil)
 	})
 	j.Dequeue()

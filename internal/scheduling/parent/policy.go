@@ -16,7 +16,7 @@ const (
 	// before it is answered with what is known. A listing waits so long for each slice of its estimates.
 	answerPatience = 1500 * time.Millisecond
 	// planPatience is longer, because a plan has nothing to fall back on.
-	planPatience = 5 * time.Second
+	planPatience = core.PlanPatience
 
 	// maxRounds is how many rounds of quotes may fail in a row before a pause.
 	maxRounds  = 3

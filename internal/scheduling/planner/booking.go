@@ -122,7 +122,7 @@ func (p *Planner) quoteBookingLater(pt *part, ask *wire.Ask) {
 		}
 		return snapshot.reserveFrom(w)
 	}
-	p.env.Background(func() {
+	p.planBooking(ask, func() {
 		for e, slot := range snapshot.Plan(math.MaxInt) {
 			if e == &pt.Entry {
 				at = slot.Start
@@ -148,6 +148,36 @@ func (p *Planner) quoteBookingLater(pt *part, ask *wire.Ask) {
 			q.From, q.Room = []int64{q.Estimate, q.Estimate + 1}, []int32{pt.Nodes, 0}
 		}
 		p.host.Quote(q)
+	})
+}
+
+type bookingPlan struct {
+	work, done func()
+	// Its asker has gone at until.
+	until core.Time
+}
+
+// planBooking is Background for the plans of bookings, which users can multiply.
+func (p *Planner) planBooking(ask *wire.Ask, work, done func()) {
+	until := core.Never
+	if ask.Dry {
+		until = p.env.Now().Add(core.PlanPatience)
+	}
+	if p.parts.bookingPlans = append(p.parts.bookingPlans, bookingPlan{work, done, until}); len(p.parts.bookingPlans) == 1 {
+		p.planNextBooking()
+	}
+}
+
+func (p *Planner) planNextBooking() {
+	line := &p.parts.bookingPlans
+	if *line = slices.DeleteFunc(*line, func(b bookingPlan) bool { return b.until <= p.env.Now() }); len(*line) == 0 {
+		return
+	}
+	first := (*line)[0]
+	p.env.Background(first.work, func() {
+		first.done()
+		*line = slices.Delete(*line, 0, 1)
+		p.planNextBooking()
 	})
 }
 

@@ -59,6 +59,8 @@ type parts struct {
 	asks, pinned []*part
 	// bookings are the booked parts, with holds or without.
 	bookings []*part
+	// bookingPlans are made one at a time, and the first has begun.
+	bookingPlans []bookingPlan
 	// quotes counts the quotes whose turn had come, and session the parent's sessions.
 	quotes, session uint64
 	linked          bool
