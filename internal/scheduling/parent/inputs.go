@@ -49,24 +49,32 @@ func (g *registry) noteInputs(w *workflow) {
 
 // followInputs begins or ends the copies, as the workflow's ticket says. They wait for its dependencies, which may make the files.
 func (p *Parent) followInputs(w *workflow) {
-	all, wanted := p.staging.inputs[w.id], lobby.AwaitsOnlyInputs(w.row.Ticket)
-	switch {
-	case !wanted:
+	switch all := p.staging.inputs[w.id]; {
+	case !lobby.AwaitsOnlyInputs(w.row.Ticket):
 		all.drop(p.staging.queue)
 		p.noteInputs(w)
 	case all == nil:
-		spec := p.lobby.Scripts.Fill(cmp.Or(w.row.Ticket.Array, w.id), w.asked)
-		all = p.inputsOf(w, spec)
-		p.staging.inputs[w.id] = all
-		all.begin(p.running, func() { p.hearOfInputs(w) })
-		if len(all) == 0 {
-			p.timers.Set(new(timers.Timer), p.env.Now(), func() {
-				if stowage.Unreadable(spec) && p.live[w.id] == w {
-					p.running.finish(w, tuttiv1.State_STATE_FAILED, unreadableScripts+": submit it again", 0)
-				}
-				p.hearOfInputs(w)
-			})
-		}
+		p.staging.inputs[w.id] = nil
+		p.build(w.asked.User, func() { p.beginInputs(w) })
+	}
+}
+
+// beginInputs does nothing if they have begun, or are no longer wanted.
+func (p *Parent) beginInputs(w *workflow) {
+	if all, awaited := p.staging.inputs[w.id]; !awaited || all != nil || p.live[w.id] != w || !lobby.AwaitsOnlyInputs(w.row.Ticket) {
+		return
+	}
+	spec := p.lobby.Scripts.Fill(cmp.Or(w.row.Ticket.Array, w.id), w.asked)
+	all := p.inputsOf(w, spec)
+	p.staging.inputs[w.id] = all
+	all.begin(p.running, func() { p.hearOfInputs(w) })
+	if len(all) == 0 {
+		p.timers.Set(new(timers.Timer), p.env.Now(), func() {
+			if stowage.Unreadable(spec) && p.live[w.id] == w {
+				p.running.finish(w, tuttiv1.State_STATE_FAILED, unreadableScripts+": submit it again", 0)
+			}
+			p.hearOfInputs(w)
+		})
 	}
 }
 

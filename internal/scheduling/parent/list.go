@@ -48,6 +48,11 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		p.parked = append(p.parked, call)
 		return nil
 	}
+	if len(p.staging.backlog.lines[resultsLine]) > buildSlice { // It would have to read them all at once.
+		p.parked = append(p.parked, call)
+		p.buildLater(resultsLine, p.unpark)
+		return nil
+	}
 	ls := &listing{call: call, request: request, lost: lost, unknown: p.unknowns(matching), others: others}
 	for _, id := range p.lobby.NamedByCancels() {
 		if w := matching[id]; w != nil {

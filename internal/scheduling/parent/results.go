@@ -78,10 +78,12 @@ func (r *runner) distrustResults() {
 // startStaging begins a leader's term.
 func (p *Parent) startStaging() {
 	for _, id := range slices.Sorted(maps.Keys(p.staging.inputs)) {
-		p.followInputs(p.live[id])
+		w := p.live[id]
+		p.buildLater(w.asked.User, func() { p.beginInputs(w) })
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.staging.results)) {
-		p.running.beginResultsSoon(p.staging.results[id])
+		res := p.staging.results[id]
+		p.buildLater(resultsLine, func() { p.running.beginResults(res) })
 	}
 }
 
@@ -104,27 +106,35 @@ func (r *runner) addResults(row *rows.ParentResults) {
 }
 
 func (r *runner) beginResultsSoon(res *results) {
-	r.timers.Set(&res.begin, r.env.Now(), func() {
-		if res.row.Restored {
-			r.settleResults(res, "the site was restored while they were being copied", tuttiv1.State_STATE_FAILED)
-			return
+	r.timers.Set(&res.begin, r.env.Now(), func() { r.build(resultsLine, func() { r.beginResults(res) }) })
+}
+
+func (r *runner) beginResults(res *results) {
+	if r.staging.results[res.row.Job] != res {
+		return
+	}
+	if res.row.Restored {
+		r.settleResults(res, "the site was restored while they were being copied", tuttiv1.State_STATE_FAILED)
+		return
+	}
+	if res.copies != nil {
+		return
+	}
+	all, err := r.resultsOfJob(r.stored(res.row.Job))
+	if err != nil {
+		otherwise := tuttiv1.State_STATE_FAILED
+		if res.row.MayBeHome && errors.Is(err, errPlaceUnknown) { // Its owner has settled it, and nothing can be checked.
+			otherwise = res.row.State
 		}
-		all, err := r.resultsOfJob(r.stored(res.row.Job))
-		if err != nil {
-			otherwise := tuttiv1.State_STATE_FAILED
-			if res.row.MayBeHome && errors.Is(err, errPlaceUnknown) { // Its owner has settled it, and nothing can be checked.
-				otherwise = res.row.State
-			}
-			r.settleResults(res, err.Error(), otherwise)
-			return
-		}
-		for i, result := range all {
-			result.ID, result.Fetch = res.row.Id+uint64(i), !res.withholds()
-			res.copies, res.cutShort = append(res.copies, result.Transfer), append(res.cutShort, result.cutShort)
-		}
-		res.copies.begin(r, func() { r.hearOfResults(res) })
-		r.hearOfResults(res)
-	})
+		r.settleResults(res, err.Error(), otherwise)
+		return
+	}
+	for i, result := range all {
+		result.ID, result.Fetch = res.row.Id+uint64(i), !res.withholds()
+		res.copies, res.cutShort = append(res.copies, result.Transfer), append(res.cutShort, result.cutShort)
+	}
+	res.copies.begin(r, func() { r.hearOfResults(res) })
+	r.hearOfResults(res)
 }
 
 // A result is the transfer of one piece's stage_out. The piece was cut short if it was cancelled by itself.

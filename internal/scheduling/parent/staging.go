@@ -19,9 +19,10 @@ import (
 // does, and results keep it dying. So neither has any part in agreeing or running an attempt.
 type staging struct {
 	queue *transfers.Queue
-	// inputs has an entry for each workflow whose ticket awaits them. It is nil until nothing else keeps that closed.
+	// inputs has an entry for each workflow whose ticket awaits them. It is nil until nothing else keeps that closed, and they have been built.
 	inputs  map[uint64]copies
 	results map[uint64]*results
+	backlog backlog
 }
 
 // copies are one workflow's transfers in one direction.
