@@ -33,12 +33,12 @@ func TestAClientThatStopsReadingIsCutOff(t *testing.T) {
 
 func TestAStreamOfSmallPagesIsCutOffToo(t *testing.T) {
 	t.Parallel()
-	last := make(chan error, 1)
+	cutOff := make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(plain http.ResponseWriter, _ *http.Request) {
 		_ = http.NewResponseController(plain).Flush()
 		for w := (impatientWriter{plain, 100 * time.Millisecond}); ; w.Flush() {
 			if _, err := w.Write(make([]byte, 1000)); err != nil {
-				last <- err
+				close(cutOff)
 				return
 			}
 		}
@@ -52,7 +52,7 @@ func TestAStreamOfSmallPagesIsCutOffToo(t *testing.T) {
 	}
 	defer response.Body.Close()
 	select {
-	case <-last:
+	case <-cutOff:
 	case <-time.After(30 * time.Second):
 		t.Error("small pages that nobody reads are waited for")
 	}

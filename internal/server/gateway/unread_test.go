@@ -48,7 +48,7 @@ func TestAUserWhoLeavesAnswersUnreadCanChangeNoMore(t *testing.T) {
 	change := func(user string) int {
 		client, url := g.http(g.user(user, false), 1)
 		body := must(proto.Marshal(&tuttiv1.ChangeRequest{Ids: []uint64{1000}, Cancel: true}))
-		response := must(client.Post(url+"/tutti.v1.Scheduler/Change", "application/proto", bytes.NewReader(body)))
+		response := must(client.Post(url+"/tutti.v1.Scheduler/Change", "application/proto", bytes.NewReader(body))) //nolint:bodyclose // It is left unread until the test ends.
 		t.Cleanup(func() { response.Body.Close() })
 		return response.StatusCode
 	}
