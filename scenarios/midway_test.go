@@ -3,11 +3,15 @@ package scenarios
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
-// A slow disk draws the change out, and no pass runs on the cluster meanwhile.
+// A slow disk draws a change of priority out, and no pass runs on the cluster meanwhile.
 func TestALongChangeCostsNobodyAPromisedStart(t *testing.T) {
 	for home, pieces := range map[string][]trace.Piece{"a": {on("a", 1)}, parent: {on("a", 1), on("b", 1)}} {
 		for _, lost := range []string{"a", parent} {
@@ -22,8 +26,8 @@ func TestALongChangeCostsNobodyAPromisedStart(t *testing.T) {
 				s.send(17, fault(trace.Kill, lost, trace.Leader, 5))
 				s.send(17, job("later", "zed", hour, on("a", 1)))
 				s.RunUntil(16)
-				change := s.NewChange([]*trace.Line{{Cancel: "array"}})
-				change.Make(change.Groups()[0])
+				change := &tuttiv1.ChangeRequest{Ids: []uint64{s.Number("array")}, Key: "k", Priority: new(int32(1))}
+				s.Call(core.GroupOf(change.Ids[0]), "root", change, func(proto.Message, error) {})
 				s.RunUntil(60)
 				promised, later := s.get("w").Summary, s.get("later").Summary
 				if promised.State != running || promised.Start > s.Zero().Seconds()+25 {

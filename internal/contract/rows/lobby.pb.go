@@ -841,9 +841,11 @@ func (x *Sweep) GetReceipt() []byte {
 
 // Swept says what came of one slice of a sweep or, as its receipt, of them all.
 type Swept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         int32                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Refused       []uint64               `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Count   int32                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Refused []uint64               `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	// Early has the ids, and tasks of arrays, that it has changed ahead of their turns. Count leaves those out.
+	Early         []uint64 `protobuf:"varint,3,rep,packed,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +890,13 @@ func (x *Swept) GetCount() int32 {
 func (x *Swept) GetRefused() []uint64 {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *Swept) GetEarly() []uint64 {
+	if x != nil {
+		return x.Early
 	}
 	return nil
 }
@@ -1183,10 +1192,11 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.tutti.v1.ChangeRequestR\arequest\x12\x18\n" +
-	"\areceipt\x18\x04 \x01(\fR\areceipt\"7\n" +
+	"\areceipt\x18\x04 \x01(\fR\areceipt\"M\n" +
 	"\x05Swept\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\x04R\arefused\"l\n" +
+	"\arefused\x18\x02 \x03(\x04R\arefused\x12\x14\n" +
+	"\x05early\x18\x03 \x03(\x04R\x05early\"l\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +

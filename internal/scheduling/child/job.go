@@ -31,10 +31,12 @@ type job struct {
 	eventsWeight int
 	// standIn is in the queue in its place, or nil.
 	standIn *standIn
+	// aside is set while a sweep keeps it out of the queue.
+	aside bool
 }
 
 func (j *job) queued() bool {
-	return j.row.Until == 0 && j.row.Preparation == nil && lobby.Open(j.row.Ticket)
+	return j.row.Until == 0 && j.row.Preparation == nil && lobby.Open(j.row.Ticket) && !j.aside
 }
 
 func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
@@ -51,6 +53,15 @@ func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	j.Fenced = core.Time(row.Fence) > core.TimeOf(spec.Begin)
 	j.Borrows = lobby.Preemptible(spec, row.Ticket) && spec.Pieces[0].PrepareLimit == 0 // No stage-in makes way for a tenant.
 	return j
+}
+
+// renew replaces a job that is not in the queue, since its entry may never change.
+func (c *Child) renew(j *job) *job {
+	c.jobs.remove(j)
+	renewed := newJob(c.cluster, j.row)
+	renewed.aside = j.aside
+	c.addJob(renewed)
+	return renewed
 }
 
 func (c *Child) addJob(j *job) {

@@ -68,6 +68,27 @@ func (c host) SetTicket(id uint64, ticket *rows.Ticket) {
 	c.change(c.jobs.get(id), func(j *job) { j.row.Ticket = ticket })
 }
 
+func (c host) SetAside(id uint64) bool {
+	j := c.jobs.get(id)
+	if j.row.Until != 0 || j.row.Preparation != nil {
+		return false
+	}
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	j.aside = true
+	return true
+}
+
+func (c host) BringBack(id uint64) {
+	if j := c.jobs.get(id); j != nil && j.aside {
+		if j.aside = false; j.queued() {
+			c.planner.Add(&j.Entry)
+			c.planner.Replan()
+		}
+	}
+}
+
 func (c host) SetPriority(id uint64, priority int32) {
 	c.change(c.jobs.get(id), func(j *job) {
 		j.spec = proto.CloneOf(j.spec)

@@ -110,9 +110,7 @@ func (c *Child) moveFence(j *job, lost *wire.RunStatus) *job {
 // redescribe saves and replaces a job that is out of the queue, and whose earliest start has
 // changed. Snapshots may still be reading the old one.
 func (c *Child) redescribe(j *job) *job {
-	c.jobs.remove(j)
-	j = newJob(c.cluster, j.row)
-	c.addJob(j)
+	j = c.renew(j)
 	c.saveJob(j)
 	return j
 }

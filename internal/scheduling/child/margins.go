@@ -213,9 +213,7 @@ func (k *timekeeper) redescribeJobs(pages []uint64) {
 			if j.queued() {
 				k.planner.Remove(&j.Entry)
 			}
-			k.jobs.remove(j)
-			j = newJob(k.cluster, j.row)
-			if k.addJob(j); j.queued() {
+			if j = k.renew(j); j.queued() {
 				k.planner.Add(&j.Entry)
 			}
 		})

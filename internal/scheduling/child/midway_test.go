@@ -7,7 +7,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/knownbug"
-	"tutti/internal/contract/wire"
 )
 
 // slowly lets time pass with a disk that saves ten times a second, and calls each before every save.
@@ -66,18 +65,17 @@ func TestEndsThatLetNobodyInStopNoPass(t *testing.T) {
 	r.want(r.submit(spec("bob", 1, 60, 60)), "running", 0)
 }
 
-func TestKnownALongChangeAtTheParentDelaysOtherStarts(t *testing.T) {
+// The slices come slowly, and the tasks are not even in the queue.
+func TestKnownALargeChangeOfLimitsDelaysOtherStarts(t *testing.T) {
 	r := newRig(t)
-	for second := range 20 {
-		r.until(float64(second))
-		r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Midway: new(true)}}})
-		if second == 0 {
-			coretest.Call(r.Child, "bob", &tuttiv1.SubmitRequest{Spec: spec("bob", 1, 60, 60)})
-		}
-	}
+	array := spec("ann", 16, 600, 600)
+	array.Array, array.Held = &tuttiv1.Array{Indices: "1-20000"}, true
+	r.stalledChange("ann", &tuttiv1.ChangeRequest{Ids: []uint64{r.submit(array)}, Limit: new(60.0)})
+	coretest.Call(r.Child, "bob", &tuttiv1.SubmitRequest{Spec: spec("bob", 1, 60, 60)})
+	r.slowly(1, 2, func() {})
 	var err error
-	if r.jobs.get(1001).queued() {
-		err = errors.New("another user's job has waited for 19 s on an idle cluster")
+	if r.jobs.of("bob")[0].queued() {
+		err = errors.New("another user's job has waited for a second on an idle cluster")
 	}
 	knownbug.Expect(t, "E44", err)
 }

@@ -91,7 +91,7 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		v.reason = preparingReason
 	case j != nil && j.WhyCapped() != "":
 		v.reason = j.WhyCapped()
-	case j != nil:
+	case j != nil && !j.aside:
 		v.queued, v.since = &j.Entry, j.Since
 	default:
 		v.reason = "queued"

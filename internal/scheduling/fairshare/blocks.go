@@ -30,9 +30,12 @@ func (q *queue[T]) empty() bool { return len(q.blocks) == 0 }
 // search returns where an item is, or belongs, in a queue that is not empty.
 func (q *queue[T]) search(item *Item[T]) (b, i int) {
 	b = len(q.blocks) - 1
-	// A new submission goes last.
-	if items := q.blocks[b].items; compareOwn(&items[len(items)-1], item) < 0 {
+	// A new submission goes last, and a large cancel or hold takes the last first.
+	switch items := q.blocks[b].items; compareOwn(&items[len(items)-1], item) {
+	case -1:
 		return b, len(items)
+	case 0:
+		return b, len(items) - 1
 	}
 	b = sort.Search(b, func(b int) bool { return compareOwn(&q.blocks[b+1].items[0], item) > 0 })
 	items := q.blocks[b].items

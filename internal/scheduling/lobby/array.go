@@ -28,8 +28,6 @@ type array struct {
 	indices []uint32
 	afterOf func(index uint32) []*tuttiv1.Dependency
 	waiters []func()
-	// pressing is set while passes wait for its chores.
-	pressing bool
 	// described spares a walk of the tasks for each question. Any change drops it.
 	described *tuttiv1.Job
 	// underway has the tasks that it found promised or running, and waiting says that it found others unfinished.

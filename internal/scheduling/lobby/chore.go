@@ -24,6 +24,8 @@ type chores struct {
 	// called is set while a call of work is on its way.
 	called  bool
 	unsaved int
+	// sweptLast is set if the last slice was a sweep's.
+	sweptLast bool
 }
 
 // assign gives an array a chore, after any that it has.
@@ -51,16 +53,21 @@ func (l *Lobby) workSoon() {
 	}
 }
 
-// work does one slice. Whatever passes wait for goes first.
+// work does one slice. Whatever passes wait for goes first. Otherwise sweeps and chores take turns, and so do users.
 func (l *Lobby) work() {
-	c := &l.chores
+	c, s := &l.chores, l.sweeps.next()
 	c.called = false
-	first := slices.IndexFunc(c.line, func(a *array) bool { return a.pressing || a.has(rows.Chore_KIND_RESEAT) })
-	if s := l.sweeps.next(); s != nil && first < 0 {
+	switch i := slices.IndexFunc(c.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) }); {
+	case i >= 0:
+		l.workOn(c.line[i])
+	case s != nil && (s.torn || !c.sweptLast || len(c.line) == 0):
+		c.sweptLast = true
 		l.sweepOn(s)
-		l.countSlice()
-	} else if len(c.line) > 0 {
-		l.workOn(max(first, 0))
+	case len(c.line) > 0:
+		c.sweptLast = false
+		a := c.line[0]
+		c.line = toTheBack(c.line, a.row.User, func(a *array) string { return a.row.User })
+		l.workOn(a)
 	}
 	l.workSoon()
 }
@@ -74,17 +81,16 @@ func (l *Lobby) countSlice() {
 	})
 }
 
-// workOn does a slice for the array at a place in the line.
-func (l *Lobby) workOn(place int) {
-	a := l.chores.line[place]
+// workOn does a slice for an array in the line.
+func (l *Lobby) workOn(a *array) {
 	if len(a.row.Chores) > 0 {
 		l.doSlice(a)
 		l.countSlice()
 	}
 	if len(a.row.Chores) == 0 {
-		l.chores.line = slices.Delete(l.chores.line, place, place+1)
+		l.chores.line = slices.DeleteFunc(l.chores.line, func(other *array) bool { return other == a })
 		waiters := a.waiters
-		a.waiters, a.indices, a.afterOf, a.pressing = nil, nil, nil, false
+		a.waiters, a.indices, a.afterOf = nil, nil, nil
 		for _, done := range waiters {
 			done()
 		}
@@ -120,7 +126,7 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 		}
 		id := jobspec.TaskID(a.row.Id, place)
 		switch job, ok := l.changeable(id); {
-		case job.AwaitsResults && chore.Kind == rows.Chore_KIND_CANCEL && !chore.ForDependency:
+		case job.AwaitsResults && chore.Kind == rows.Chore_KIND_CANCEL && !chore.ForDependency && !l.sweeps.cancelledEarly(id):
 			l.CancelFinished(id, chore.Reason)
 		case !ok, chore.ForDependency && job.Ticket.Detached:
 		case chore.Kind == rows.Chore_KIND_CANCEL:

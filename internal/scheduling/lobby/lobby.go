@@ -3,7 +3,7 @@
 // child have a Lobby, and differ only in their [Host].
 //
 // The invariants:
-//  1. A job competes for nodes only while its ticket is [Open].
+//  1. A job competes for nodes only while its ticket is [Open], and no sweep has set it aside.
 //  2. A task is inside from when its array lets it in until it has ended for good, or
 //     is held with no attempt that may be running. No more tasks are inside than the throttle.
 //  3. A job depends only on jobs that exist. The client refuses a change that closes a circle, whose jobs would only wait.
@@ -82,6 +82,11 @@ type Host interface {
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
+	// SetAside keeps an unfinished job out of the queue, whatever its ticket says, and saves nothing. It reports false,
+	// and does nothing, for one that has more than a place there: nodes, a promise or a booking.
+	SetAside(id uint64) bool
+	// BringBack undoes that, if the job is still live.
+	BringBack(id uint64)
 	// SetPriority ranks an unfinished job afresh.
 	SetPriority(id uint64, priority int32)
 	// SetLimit changes the time limit of a job that is not Placed.

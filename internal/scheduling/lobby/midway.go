@@ -13,10 +13,8 @@ const MidwayLife = 1500 * time.Millisecond
 // end lets in, or of one at the parent.
 func (l *Lobby) Midway() bool {
 	ss := &l.sweeps
-	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).hasChanged) || ss.parent.Pending() || l.lettingIn() || l.deadlines.behind
+	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).isTorn) || ss.parent.Pending() || l.lettingIn() || l.deadlines.behind
 }
-
-func (s *sweep) hasChanged() bool { return s.done > len(s.refused) }
 
 // Stays reports whether a sweep that is not complete names a job or its array, or it is behind a restore's
 // fence. The job keeps its place and any promise, and must get no new start.
@@ -28,10 +26,7 @@ func (l *Lobby) Stays(id uint64) bool {
 		return false
 	}
 	job, _ := l.host.Live(id)
-	array := job.Ticket.GetArray()
-	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool {
-		return !s.lapsed() && (s.names(id, job.User) || array != 0 && s.names(array, job.User))
-	})
+	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool { return !s.lapsed() && s.covers(id, job) })
 }
 
 // LacksMemory is the reason of a workflow whose hold a cluster has refused for its weight.
@@ -47,7 +42,7 @@ func (l *Lobby) AwaitsCancel(id uint64) bool {
 			return false
 		}
 		job, _ := l.host.Live(id)
-		return s.names(id, job.User) || s.names(job.Ticket.GetArray(), job.User)
+		return s.covers(id, job)
 	})
 }
 
@@ -65,12 +60,20 @@ func (l *Lobby) NamedByCancels() (ids []uint64) {
 
 // names reports whether a sweep has an id, and the right to change that owner's jobs.
 func (s *sweep) names(id uint64, owner string) bool {
-	if !s.Admin && s.User != owner {
+	if !s.mayChange(owner) {
 		return false
 	}
 	_, found := slices.BinarySearch(s.Request.Ids, id)
 	return found
 }
+
+// covers reports whether a sweep names a job or its array.
+func (s *sweep) covers(id uint64, job Job) bool {
+	array := job.Ticket.GetArray()
+	return s.names(id, job.User) || array != 0 && s.names(array, job.User)
+}
+
+func (s *sweep) mayChange(owner string) bool { return s.Admin || s.User == owner }
 
 func (l *Lobby) heedParent(midway bool) {
 	if midway {

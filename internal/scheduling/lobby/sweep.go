@@ -13,8 +13,8 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Passes wait for a sweep that takes several batches. So the next such sweep waits
-// for as long as that one took, within these bounds.
+// Passes wait while the queue shows only some of a sweep. So the next that would have them wait
+// does so itself for as long again, within these bounds.
 const (
 	leastSweepRest = 50 * time.Millisecond
 	mostSweepRest  = time.Second
@@ -30,6 +30,18 @@ type sweep struct {
 	// done counts the ids that have had their turn, and refused has some of those.
 	done    int
 	refused []uint64
+	// early has the ids and tasks that have been changed before their turns.
+	early map[uint64]bool
+
+	stage stage
+	// unseen is set if it changes its jobs while they are aside, and torn while the queue shows only some of it.
+	begun, unseen, torn bool
+	// looked counts the ids that its first stage has dealt with, and place the tasks of the next.
+	looked, place int
+	aside         []uint64
+	// busy has the arrays whose chores come before its next slice.
+	busy []*array
+
 	// calls wait until it has done all that its step allows.
 	calls []*core.Call
 	lapse timers.Timer
@@ -42,11 +54,11 @@ type sweep struct {
 type sweeps struct {
 	// all is in order of number.
 	all []*sweep
-	// line has those that have slices to do. Only the first may have begun, which was at began.
-	line  []*sweep
-	began core.Time
-	rest  timers.Timer
-	// slicing is set during a slice. A small sweep has only one, and does not join the line.
+	// line has those that have slices to do. Passes have waited for one since tornAt.
+	line   []*sweep
+	tornAt core.Time
+	rest   timers.Timer
+	// slicing is set during a slice that passes may see. A small sweep has only one, and does not join the line.
 	slicing bool
 	// parent is pending while the parent is midway through a change.
 	parent timers.Timer
@@ -54,25 +66,38 @@ type sweeps struct {
 	proposals map[uint64]proposal
 }
 
-// next returns the sweep that may do a slice, or nil.
+// next returns the sweep that may do a slice, or nil. Two that could name the same job never go on together.
 func (ss *sweeps) next() *sweep {
-	if len(ss.line) == 0 || ss.rest.Pending() {
-		return nil
+	if i := slices.IndexFunc(ss.line, (*sweep).isTorn); i >= 0 {
+		return ss.line[i]
 	}
-	return ss.line[0]
-}
-
-// moveUp takes the first sweep out of line. Users take turns, so the others of its user that have not begun go to the back.
-func (ss *sweeps) moveUp() {
-	var ahead, behind []*sweep
-	for _, s := range ss.line[1:] {
-		if s.User == ss.line[0].User && s.done == 0 {
-			behind = append(behind, s)
-		} else {
-			ahead = append(ahead, s)
+	begun := slices.DeleteFunc(slices.Clone(ss.line), func(s *sweep) bool { return !s.begun })
+	var adminWaits bool
+	for _, s := range ss.line {
+		meets := func(other *sweep) bool { return s.Admin || other.Admin || s.User == other.User }
+		if (s.begun || !adminWaits && !slices.ContainsFunc(begun, meets)) && (!s.tears() || !ss.rest.Pending()) {
+			return s
+		}
+		if !s.begun && !slices.ContainsFunc(begun, func(other *sweep) bool { return other.User == s.User }) {
+			adminWaits, begun = adminWaits || s.Admin, append(begun, s)
 		}
 	}
-	ss.line = slices.Concat(ahead, behind)
+	return nil
+}
+
+func (s *sweep) isTorn() bool { return s.torn }
+
+// toTheBack lets the other users in a line have their turns first.
+func toTheBack[T any](line []T, user string, userOf func(T) string) []T {
+	var ahead, behind []T
+	for _, item := range line {
+		if userOf(item) == user {
+			behind = append(behind, item)
+		} else {
+			ahead = append(ahead, item)
+		}
+	}
+	return append(ahead, behind...)
 }
 
 func (ss *sweeps) add(s *sweep) {
@@ -91,8 +116,26 @@ func (ss *sweeps) load(key core.Key, value []byte) error {
 	}
 	s, slice := ss.all[len(ss.all)-1], &rows.Swept{}
 	err := proto.Unmarshal(value, slice)
-	s.saved, s.done, s.refused = s.saved+1, s.done+int(slice.Count), append(s.refused, slice.Refused...)
+	s.saved, s.done = s.saved+1, s.done+int(slice.Count)
+	s.note(slice)
 	return err
+}
+
+func (s *sweep) note(slice *rows.Swept) {
+	s.refused = append(s.refused, slice.Refused...)
+	if s.early == nil && len(slice.Early) > 0 {
+		s.early = map[uint64]bool{}
+	}
+	for _, id := range slice.Early {
+		s.early[id] = true
+	}
+}
+
+func (l *Lobby) saveSlice(s *sweep, slice *rows.Swept) {
+	if s.note(slice); s.saved > 0 {
+		l.env.Put(s.key(s.saved), slice)
+		s.saved++
+	}
 }
 
 func (l *Lobby) saveSweep(s *sweep) {
@@ -100,24 +143,24 @@ func (l *Lobby) saveSweep(s *sweep) {
 	l.env.Put(s.key(0), s.Sweep)
 }
 
-// resumeSweeps is for a new leader. Any array's chores may be those of a sweep that has begun.
+// resumeSweeps is for a new leader.
 func (l *Lobby) resumeSweeps() {
 	for _, s := range l.sweeps.all {
 		switch {
-		case s.done > 0:
-			l.sweeps.line = slices.Insert(l.sweeps.line, 0, s)
-			for _, a := range l.chores.line {
-				a.pressing = true
-			}
 		case s.deferred():
 			l.awaitSecondRound(s, jobspec.PreparedLife)
 		case s.lapsed():
 			l.awaitSecondRound(s, lapsedLife)
 		default:
-			l.sweeps.line = append(l.sweeps.line, s)
+			l.lineUpSweep(s)
+			for _, a := range l.chores.line {
+				if s.begun && s.names(a.row.Id, l.outlineOf(a).User) {
+					s.busy = append(s.busy, a)
+				}
+			}
 		}
 	}
-	l.sweeps.began = l.env.Now()
+	l.sweeps.tornAt = l.env.Now()
 	l.workSoon()
 }
 
@@ -129,10 +172,12 @@ func (l *Lobby) pursue(s *sweep) {
 	case s.deferred() || s.done == len(s.Request.Ids):
 		l.conclude(s)
 	case l.isSmall(s):
+		ss.slicing = true
 		l.sweepSlice(s)
+		ss.slicing = false
 		l.conclude(s)
 	default:
-		ss.line = append(ss.line, s)
+		l.lineUpSweep(s)
 		l.workSoon()
 	}
 }
@@ -157,45 +202,80 @@ func (l *Lobby) isSmall(s *sweep) bool {
 	return jobs <= tasksPerSlice
 }
 
-// sweepOn takes the first sweep in line a step further. No array that it has changed has chores left.
+// sweepOn takes a sweep in line a step further.
 func (l *Lobby) sweepOn(s *sweep) {
-	ss, now := &l.sweeps, l.env.Now()
-	if s.done == 0 {
-		ss.began = now
+	ss, ids := &l.sweeps, len(s.Request.Ids)
+	if !s.torn {
+		ss.tornAt = l.env.Now()
 	}
-	if s.done < len(s.Request.Ids) {
+	ss.line = toTheBack(ss.line, s.User, func(s *sweep) string { return s.User })
+	s.begun, s.busy = true, slices.DeleteFunc(s.busy, func(a *array) bool { return len(a.row.Chores) == 0 })
+	ss.slicing = s.tears()
+	defer func() { ss.slicing = false }()
+	switch {
+	case len(s.busy) > 0:
+		l.workOn(s.busy[0])
+	case s.stage == settingAside && s.looked < ids:
+		if l.setSomeAside(s) {
+			l.countSlice()
+		}
+	case s.stage == settingAside:
+		s.stage = changing
+		l.mend(s)
+	case s.done < ids:
 		l.sweepSlice(s)
 		l.countSlice()
-		return
+		s.torn = !s.unseen && s.done > len(s.refused)
+	case s.stage == changing && len(s.aside) > 0:
+		s.stage = bringingBack
+	case len(s.aside) > 0:
+		l.bringSomeBack(s)
+	default:
+		ss.line = slices.DeleteFunc(ss.line, func(other *sweep) bool { return other == s })
+		l.mend(s)
+		l.conclude(s)
 	}
-	ss.moveUp()
-	l.timers.Set(&ss.rest, now.Add(min(max(now.Sub(ss.began), leastSweepRest), mostSweepRest)), l.workSoon)
-	l.conclude(s)
+}
+
+// mend lets passes go on, since the queue shows all of a sweep.
+func (l *Lobby) mend(s *sweep) {
+	if ss, now := &l.sweeps, l.env.Now(); s.torn {
+		s.torn = false
+		l.timers.Set(&ss.rest, now.Add(min(max(now.Sub(ss.tornAt), leastSweepRest), mostSweepRest)), l.workSoon)
+	}
+}
+
+// idAt returns the id whose turn comes after so many others. Tasks take their seats in order. They leave from the back,
+// as dependents do, so that none is let in only to leave.
+func (s *sweep) idAt(turn int) uint64 {
+	if jobspec.Withdraws(s.Request) {
+		turn = len(s.Request.Ids) - 1 - turn
+	}
+	return s.Request.Ids[turn]
 }
 
 func (l *Lobby) sweepSlice(s *sweep) {
-	l.sweeps.slicing = true
-	defer func() { l.sweeps.slicing = false }()
-	slice, ids := &rows.Swept{}, s.Request.Ids
-	for work := 0; work < tasksPerSlice && s.done < len(ids); s.done++ {
-		// Tasks take their seats in order. They leave from the back, as dependents do, so that none is let in only to leave.
-		id := ids[s.done]
-		if jobspec.Withdraws(s.Request) {
-			id = ids[len(ids)-1-s.done]
-		}
+	slice := &rows.Swept{}
+	for work := 0; work < tasksPerSlice && s.done < len(s.Request.Ids); s.done++ {
+		id := s.idAt(s.done)
 		work, slice.Count = work+l.jobsIn(id), slice.Count+1
-		if carryOut(l.vetOne(s, id)) != nil {
+		if l.sweepOne(s, id) != nil {
 			slice.Refused = append(slice.Refused, id)
 		}
-		if a := l.arrays[id]; a != nil && len(a.row.Chores) > 0 {
-			a.pressing = true
-		}
 	}
-	s.refused = append(s.refused, slice.Refused...)
-	if s.saved > 0 {
-		l.env.Put(s.key(s.saved), slice)
-		s.saved++
+	l.saveSlice(s, slice)
+}
+
+// sweepOne changes a job or an array, unless it has done so already, or says why not.
+func (l *Lobby) sweepOne(s *sweep, id uint64) error {
+	if s.early[id] {
+		return nil
 	}
+	err := carryOut(l.vetOne(s, id))
+	if a := l.arrays[id]; a != nil && len(a.row.Chores) > 0 {
+		s.busy = append(s.busy, a)
+	}
+	return err
 }
 
 // conclude answers the calls of a sweep that has done all that its step allows.

@@ -105,6 +105,9 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	case rerunsUnasked(c, job):
 		l.keepInDoubt(id, job, c.By)
 	default:
+		if releases(c) {
+			l.keepAside(id, job)
+		}
 		l.setHold(id, *c.Hold, c.By)
 	}
 	l.takeWord(id, c)

@@ -60,7 +60,9 @@ func (p *Parent) seek(w *workflow) {
 }
 
 // eligible reports whether w may compete for nodes. If not, no child queues its parts.
-func (w *workflow) eligible() bool { return w.soughtOn() == nil && lobby.Open(w.row.Ticket) }
+func (w *workflow) eligible() bool {
+	return w.soughtOn() == nil && lobby.Open(w.row.Ticket) && !w.aside
+}
 
 // task returns what a piece does, perhaps with only a stub of its script. The spec of an array's task has no scripts of its own.
 func (g *registry) task(w *workflow, piece int) *wire.Task {
@@ -131,7 +133,7 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.changing(id)
 	ticket = p.withFreshInputs(w, ticket)
 	leaves := w.eligible() && !lobby.Open(ticket)
-	joins := !w.eligible() && lobby.Open(ticket)
+	joins := !w.eligible() && lobby.Open(ticket) && !w.aside
 	w.row.Ticket = ticket
 	if w.begun() {
 		if p.save(w); w.outdated() {
@@ -147,20 +149,57 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 		} else if w.decided() {
 			p.running.giveUp(w, "it was held")
 		}
-		for _, pt := range w.parts {
-			p.sendWithdraw(w, pt)
-		}
-		p.agreeing.syncCandidates(w)
-	}
-	if leaves || joins {
+		p.leaveQueues(w)
+	} else if joins {
 		p.agreeing.queueAfresh(w)
 	}
 	p.seek(w)
 	if leaves {
 		p.agreeing.freeSlot(w)
 	} else if joins {
-		p.agreeing.queueMeanwhile(w) // It may still be in line from before it was held.
-		p.sweeping.joined = append(p.sweeping.joined, w)
+		p.join(w)
+	}
+}
+
+// leaveQueues takes a workflow that has ceased to be eligible out of its clusters' queues.
+func (p *Parent) leaveQueues(w *workflow) {
+	for _, pt := range w.parts {
+		p.sendWithdraw(w, pt)
+	}
+	p.agreeing.syncCandidates(w)
+	p.agreeing.queueAfresh(w)
+}
+
+// join gives one that has been woken its places there by the end of the batch.
+func (p *Parent) join(w *workflow) {
+	p.agreeing.queueMeanwhile(w) // It may still be in line from before it was held.
+	p.sweeping.joined = append(p.sweeping.joined, w)
+}
+
+func (p host) SetAside(id uint64) bool {
+	w := p.live[id]
+	if w == nil || w.decided() || w.spec.Book || w.row.Fallback != nil {
+		return false
+	}
+	leaves := w.eligible()
+	if w.aside = true; leaves {
+		p.agreeing.dropRound(p.changing(id))
+		p.leaveQueues(w)
+		p.agreeing.freeSlot(w)
+	}
+	return true
+}
+
+func (p host) BringBack(id uint64) {
+	w := p.live[id]
+	if w == nil || !w.aside {
+		return
+	}
+	if w.aside = false; w.eligible() {
+		p.agreeing.queueAfresh(p.changing(id))
+		w.hasten()
+		p.wake(w)
+		p.join(w)
 	}
 }
 

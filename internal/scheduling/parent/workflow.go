@@ -38,6 +38,8 @@ type workflow struct {
 	due   core.Time
 	// awaitsStep is set while it is in the line of steps.
 	awaitsStep bool
+	// aside is set while a sweep keeps it out of the queues.
+	aside bool
 
 	phase phase
 	// round is the round of quotes and holds in progress, or nil.
