@@ -131,7 +131,11 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		if err != nil {
 			return err
 		}
-		if took := time.Since(begun); took > slowBatch {
+		took := time.Since(begun)
+		if replica != nil && replica.Leads() {
+			replica.monitor.batches.Observe(took.Seconds())
+		}
+		if took > slowBatch {
 			w.log.Warn("a batch was slow", "took", took)
 		}
 		sleep := due.Sub(w.Mono())

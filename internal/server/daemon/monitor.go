@@ -27,7 +27,8 @@ type monitor struct {
 	questions chan func(*replica.Replica, error)
 	wake      func()
 	// starts is nil but on the parent.
-	starts *starts
+	starts  *starts
+	batches prometheus.Histogram
 }
 
 type figure struct {
@@ -43,6 +44,11 @@ func (d *daemon) newMonitor(api *gateway.Gateway) *monitor {
 		prometheus.Labels{"scheduler": d.Site.GroupName(d.Addr.Group), "replica": strconv.Itoa(d.Addr.Replica)}, registry)
 	labelled.MustRegister(newCollector(m), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	labelled.MustRegister(api.Metrics()...)
+	m.batches = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "batch_seconds", Help: "How long each batch of its work took while it led. Nothing else is done meanwhile.",
+		Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.5, 1, 2, 5},
+	})
+	labelled.MustRegister(m.batches)
 	labelled.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "backup_age_seconds", Help: "The time since this replica heard that a whole backup had been written.",
 	}, d.home.BackupAge))
