@@ -2247,7 +2247,9 @@ type Roster struct {
 	// Places, if it is set, stands for all the rest.
 	Places []*Place `protobuf:"bytes,221,rep,name=places,proto3" json:"places,omitempty"`
 	// Version is that of the run's changes.
-	Version       uint32 `protobuf:"varint,222,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,222,opt,name=version,proto3" json:"version,omitempty"`
+	// Swaps counts the shares that were replaced before the start. A roster with more outdates the endpoints of one with fewer.
+	Swaps         uint32 `protobuf:"varint,9100,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2350,13 @@ func (x *Roster) GetPlaces() []*Place {
 func (x *Roster) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Roster) GetSwaps() uint32 {
+	if x != nil {
+		return x.Swaps
 	}
 	return 0
 }
@@ -4410,7 +4419,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x16\n" +
-	"\x06public\x18Z \x01(\fR\x06public\"\xc5\x02\n" +
+	"\x06public\x18Z \x01(\fR\x06public\"\xdc\x02\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -4421,7 +4430,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x19\n" +
 	"\amissing\x18\xdc\x01 \x01(\x05R\amissing\x12*\n" +
 	"\x06places\x18\xdd\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x19\n" +
-	"\aversion\x18\xde\x01 \x01(\rR\aversion\"9\n" +
+	"\aversion\x18\xde\x01 \x01(\rR\aversion\x12\x15\n" +
+	"\x05swaps\x18\x8cG \x01(\rR\x05swaps\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\":\n" +

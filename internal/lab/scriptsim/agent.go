@@ -149,8 +149,12 @@ func (a *Agent) Prolong(order *wire.ProlongShare) {
 
 // Introduce implements agent.Scripts.
 func (a *Agent) Introduce(roster *wire.Roster) {
-	if s := a.watchdogOf(roster.Share); s != nil && len(roster.Endpoints) > 0 {
+	switch s := a.watchdogOf(roster.Share); {
+	case s == nil:
+	case len(roster.Endpoints) > 0:
 		s.roster = roster
+	case roster.Swaps > s.roster.GetSwaps():
+		s.roster = nil
 	}
 }
 

@@ -34,6 +34,9 @@ type processes struct {
 	endedFor *share
 	// launching is set while there is a launcher, and closed once they take no more calls.
 	launching, closed, frozen bool
+	// atGate is set once the launcher has made ready, and opened once it may go on.
+	atGate, opened bool
+	endpoint       *wire.Endpoint
 	// exitedAt is when the first of them went, on the machine's clock.
 	exitedAt core.Time
 	// They had run for so long at the true time since, which is zero while they cannot run.
@@ -104,8 +107,31 @@ func (s *share) Launch() (launchErr, probeErr error) {
 		}
 	}
 	s.launching = true
-	s.plan(s.world.draw(2*time.Millisecond, 40*time.Millisecond), true, s.launch)
+	s.plan(s.world.draw(2*time.Millisecond, 40*time.Millisecond), true, s.makeReady)
 	return nil, nil
+}
+
+func (s *share) makeReady() {
+	if s.stage == nil && s.ails(agent.FailsLaunch) {
+		s.host.Witness(&wire.Witness{Kind: wire.Witness_KIND_LAUNCH_FAILED, Job: s.order.Job, Attempt: s.order.Attempt, Piece: s.order.Task.Piece, Nodes: s.nodes})
+		s.failLaunch(watch.Setback("the node is sick"))
+		return
+	}
+	if s.kind() == record.Tasks {
+		s.endpoint = &wire.Endpoint{Address: fmt.Sprint(s.nodes, ":", s.order.Share)}
+		s.world.endpoints[s.endpoint.Address] = s
+		s.tell(func() { s.rules.Listening(s.endpoint) })
+	}
+	if s.atGate = true; s.opened {
+		s.launch()
+	}
+}
+
+// OpenGate implements watch.Processes.
+func (s *share) OpenGate() {
+	if s.opened = true; s.atGate && s.launching {
+		s.plan(s.world.moment(), true, s.launch)
+	}
 }
 
 func (s *share) ails(how agent.Ailment) bool {
@@ -118,18 +144,9 @@ func (s *share) launch() {
 		s.failLaunch(&wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, Detail: agent.TooLate})
 		return
 	}
-	if s.stage == nil && s.ails(agent.FailsLaunch) {
-		s.host.Witness(&wire.Witness{Kind: wire.Witness_KIND_LAUNCH_FAILED, Job: s.order.Job, Attempt: s.order.Attempt, Piece: s.order.Task.Piece, Nodes: s.nodes})
-		s.failLaunch(watch.Setback("the node is sick"))
-		return
-	}
 	s.logf("starts: %s", s.program.Text())
-	word := &wire.ShareState{Started: int64(s.Now()), Told: jobspec.Told(s.order)}
+	word := &wire.ShareState{Started: int64(s.Now()), Told: jobspec.Told(s.order), Endpoint: s.endpoint}
 	s.launching, s.account = false, s.newAccount(s.kind(), s.order, s.nodes)
-	if s.kind() == record.Tasks {
-		word.Endpoint = &wire.Endpoint{Address: fmt.Sprint(s.nodes, ":", s.order.Share)}
-		s.world.endpoints[word.Endpoint.Address] = s
-	}
 	if s.stage == nil {
 		s.joinPiece()
 	}

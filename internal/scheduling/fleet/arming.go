@@ -184,6 +184,10 @@ func (f *Fleet) replace(old *share) {
 	for _, s := range f.place(r, f.byLot(old), old.agent.number, old.row.Lead) {
 		f.sendArm(s)
 	}
+	if r.Going {
+		r.row.Swaps++
+		f.save(r)
+	}
 	if !r.renamed {
 		r.renamed, f.renamed = true, append(f.renamed, r)
 	}

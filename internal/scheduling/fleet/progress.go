@@ -36,9 +36,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		}
 		s.lease = state.Lease
 	}
-	if r.script != nil && state.Phase == wire.ShareState_PHASE_RUNNING {
-		f.hearEndpoint(s, state.Endpoint)
-	}
+	f.hearEndpoint(s, state)
 	f.hearLaunch(s, state)
 	f.hearUndelivered(s, state)
 	f.hearReadiness(s, state)

@@ -50,33 +50,39 @@ func (f *Fleet) correctGroups(r *Run, groups []*wire.NodeList) {
 	f.sendRoster(r)
 }
 
-// hearEndpoint notes that a share is running, and where it takes its script's commands.
+// hearEndpoint notes where a share takes its script's commands. It says so once its launch is ready, which may be before the start.
 // Endpoints are not saved, because a new leader hears them from the agents.
-func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
-	if s.endpoint == nil {
-		s.endpoint = cmp.Or(endpoint, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
-		s.run.endpoints++
-		if s.run.changed() {
-			f.announceSoon(s.run)
-		} else if s.run.endpoints >= s.run.size() {
-			f.sendRoster(s.run)
-		}
+func (f *Fleet) hearEndpoint(s *share, state *wire.ShareState) {
+	r := s.run
+	// No roster has the endpoint of the first share, which need only have a watchdog to take that.
+	ahead := state.Phase == wire.ShareState_PHASE_WAITING && !r.changed() && (s.row.Lead || state.Endpoint != nil)
+	if r.script == nil || !ahead && state.Phase != wire.ShareState_PHASE_RUNNING {
+		return
+	}
+	had := s.endpoint
+	s.endpoint = cmp.Or(state.Endpoint, had, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
+	if had != nil {
+		return
+	}
+	if r.endpoints++; r.changed() {
+		f.announceSoon(r)
+	} else if r.endpoints >= r.size() && r.size() > 1 {
+		f.sendRoster(r)
 	}
 }
 
-// sendRoster tells the script of its nodes as they now are. It adds their endpoints once
-// all are running, after which none can be swapped.
+// sendRoster tells the script of its nodes as they now are. It adds their endpoints once all have given theirs.
 func (f *Fleet) sendRoster(r *Run) {
 	if r.script == nil || !r.Going || r.decided() || r.lead == nil {
 		return
 	}
 	lead, groups := r.lead, r.row.Meeting.GetGroups()
-	if !r.changed() && r.size() < 2 && (groups == nil || lead.endpoint != nil) {
+	if !r.changed() && r.size() < 2 && (groups == nil || lead.started) {
 		return
 	}
 	nodes := f.nodesIn(r)
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), NodeGpus: f.unlikeGPUs(nodes), Groups: groups}
-	roster.Missing, roster.Version = int32(len(r.row.Vacancies)), r.Status.Changes.GetVersion()
+	roster.Missing, roster.Version, roster.Swaps = int32(len(r.row.Vacancies)), r.Status.Changes.GetVersion(), r.row.Swaps
 	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.member() && s.endpoint == nil }) {
 		places := make([]int32, len(r.shares))
 		roster.Endpoints = append(make([]*wire.Endpoint, 0, len(r.shares)), &wire.Endpoint{})

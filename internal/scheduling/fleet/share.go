@@ -30,7 +30,7 @@ type share struct {
 	frozen    bool
 	stalled   core.Time // the last sign of life of a watchdog that has stalled, or zero
 	counted   bool      // whether its nodes are in run.Take
-	// endpoint is set once a share of a run with a script is known to be running.
+	// endpoint is set once a share of a run with a script is known to be ready to start, or running.
 	endpoint *wire.Endpoint
 
 	asked core.Time // when the unanswered order to arm was sent, or zero
@@ -60,7 +60,7 @@ func (f *Fleet) saveUnrepeatable(s *share) {
 		f.saveShare(s)
 		f.save(s.run)
 	}
-	if s.endpoint.GetAddress() != "" && s.row.Endpoint == nil {
+	if s.started && s.endpoint.GetAddress() != "" && s.row.Endpoint == nil {
 		s.row.Endpoint = &wire.Endpoint{Address: s.endpoint.Address, Public: s.endpoint.Public}
 		f.saveShare(s)
 	}

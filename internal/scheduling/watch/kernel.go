@@ -30,9 +30,11 @@ type Kernel interface {
 
 // Processes are those of one share.
 type Processes interface {
-	// Launch starts the launcher, which turns into the script, and beside it what repeats any ready command.
-	// Unless the launcher could not be started, Launched, Exited and Emptied follow, in that order.
+	// Launch starts the launcher, which makes ready to turn into the script, and beside it what repeats any ready command.
+	// Unless the launcher could not be started, Launched, Exited and Emptied follow, in that order. Listening may come first.
 	Launch() (launchErr, probeErr error)
+	// OpenGate lets the launcher go on to the start.
+	OpenGate()
 	// Begin ends the wait of a script that needs other pieces.
 	Begin()
 	// Probe begins the tries of the ready command, or asks for the last. Probed follows.

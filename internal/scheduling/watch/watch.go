@@ -23,13 +23,14 @@ const commandsKilled = "the process that ran the script's commands on one of its
 // A Watchdog belongs to one goroutine, and Advance follows each of its other calls. Its invariants:
 //  1. The verdict is settled once, by the first thing that ends the script.
 //  2. The share has ended only when none of its processes is left.
+//  3. Its launcher makes ready from the first, and passes its gate only within the window.
 type Watchdog struct {
 	kernel Kernel
 	order  *wire.StartShare
 	state  *wire.ShareState
 
-	// spawned is set once there is a launcher, and cued once a script that waits may begin.
-	spawned, cued bool
+	// spawned is set once there is a launcher, opened once that may start, and cued once a script that waits may begin.
+	spawned, opened, cued bool
 	// unneeded is set once its SIGTERM waits for no other piece.
 	unneeded bool
 	// warning is nil once it has been sent.
@@ -93,6 +94,17 @@ func (w *Watchdog) Advance() core.Time {
 		return min(w.announce(), w.leaveEarlyReceipt())
 	case w.emptied != 0:
 		w.finish()
+	case w.missedWindow():
+		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, now, agent.TooLate)
+	case w.spawned && !w.settled() && !w.opened:
+		if now < agent.Opening(w.order) {
+			return agent.Opening(w.order)
+		}
+		w.opened = true
+		w.enforce() // One whose fence has passed is frozen first.
+		if !w.settled() {
+			w.kernel.OpenGate()
+		}
 	case w.spawned && !w.settled():
 		return min(w.enforce(), w.coordinate(), w.warn(), w.shareTiming())
 	case w.spawned && now < min(w.killAt, w.fence.due()):
@@ -103,14 +115,15 @@ func (w *Watchdog) Advance() core.Time {
 		return now.Add(KillRetry)
 	case w.settled():
 		w.finish()
-	case now > core.Time(w.order.Window.Closes):
-		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, now, agent.TooLate)
-	case now < agent.Opening(w.order):
-		return agent.Opening(w.order)
 	default:
 		w.spawn()
 	}
 	return 0
+}
+
+// missedWindow reports whether the window has closed with the gate still shut. That is no fault of the launch.
+func (w *Watchdog) missedWindow() bool {
+	return !w.opened && !w.settled() && w.now() > core.Time(w.order.Window.Closes)
 }
 
 // announce publishes the verdict, unless the end is about to bring it, and returns when it must next look.
@@ -226,8 +239,19 @@ func Setback(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
+// Listening takes the endpoint of a share that is ready to stand by. Once the gate is open, the start brings that anyway.
+func (w *Watchdog) Listening(endpoint *wire.Endpoint) {
+	if !w.opened && !w.settled() {
+		w.state.Endpoint = endpoint
+		w.kernel.Publish()
+	}
+}
+
 // Launched takes the launcher's word, which has an outcome if the script did not start.
 func (w *Watchdog) Launched(news *wire.ShareState) {
+	if w.missedWindow() {
+		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, w.now(), agent.TooLate)
+	}
 	w.state.Output, w.state.Error, w.state.Files, w.state.Endpoint = news.Output, news.Error, news.Files, news.Endpoint
 	w.state.Folder = news.Folder
 	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {

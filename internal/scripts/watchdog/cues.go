@@ -1,13 +1,10 @@
 package watchdog
 
 import (
-	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"syscall"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -16,7 +13,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// The launcher of a script that waits does everything else at the start, and then blocks on a pipe. So a
+// The launcher of a script that waits does everything else at the start, and then goes back to its gate. So a
 // launch that fails does so within its window. At the cue it takes up what has changed meanwhile.
 
 const (
@@ -24,8 +21,6 @@ const (
 	cuesFile = "cues"
 	// unneededFile is too, once a stop need not wait for other pieces. A request has no room for that.
 	unneededFile = "unneeded"
-	// handedCue is the descriptor of a launcher's end of that pipe.
-	handedCue = handedWitness + 1
 )
 
 // Cue leaves the parent's cues for the script's watchdog.
@@ -50,35 +45,17 @@ type wait struct {
 	// asked holds a token when the agent may have left a cue, and cue is set once it has, to where the pieces then are.
 	asked chan struct{}
 	cue   *wire.Meeting
-	pipe  *os.File
 }
-
-// openWait returns the launcher's end of the pipe, or nil if the script does not wait.
-func (w *watchdog) openWait() (end *os.File, err error) {
-	go w.followCues()
-	if !w.order.Task.Waits {
-		return nil, nil // A nil file is passed on as a closed descriptor.
-	}
-	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	w.wait.pipe = os.NewFile(uintptr(ends[0]), "cue")
-	return os.NewFile(uintptr(ends[1]), "cue"), nil
-}
-
-// launchersEnd is never collected, which would close it.
-var launchersEnd = sync.OnceValue(func() *os.File { return os.NewFile(handedCue, "cue") })
 
 // tellNotBegun is the last word of a launcher that has waited. Its exit would otherwise pass for the script's.
 func tellNotBegun() { _, _ = launchersEnd().Write([]byte{0}) } // The watchdog may be gone.
 
 // wasToldNotBegun follows the launcher's exit.
 func (w *watchdog) wasToldNotBegun() bool {
-	if w.wait.pipe == nil {
+	if !w.order.Task.Waits {
 		return false
 	}
-	n, _, _ := syscall.Recvfrom(int(w.wait.pipe.Fd()), make([]byte, 1), syscall.MSG_DONTWAIT) // An error is no word.
+	n, _, _ := syscall.Recvfrom(int(w.gate.Fd()), make([]byte, 1), syscall.MSG_DONTWAIT) // An error is no word.
 	return n == 1
 }
 
@@ -103,7 +80,7 @@ func (w *watchdog) followCues() {
 
 // Begin implements watch.Processes.
 func (w *watchdog) Begin() {
-	go protodelim.MarshalTo(w.wait.pipe, w.wait.cue) //nolint:errcheck // A launcher that has died is about to be reaped.
+	go protodelim.MarshalTo(w.gate, w.wait.cue) //nolint:errcheck // A launcher that has died is about to be reaped.
 }
 
 // presentMeeting returns an order's, with the leads and ports of the pieces that have moved. A tunnel's end does not move.
@@ -121,8 +98,8 @@ func presentMeeting(order *wire.StartShare, f folder, m *memory) *wire.Meeting {
 // One that has only been moved away is kept.
 func awaitCue(order *wire.StartShare, dir string) error {
 	order.Setting.Meeting = &wire.Meeting{}
-	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(bufio.NewReader(launchersEnd()), order.Setting.Meeting); err != nil {
-		return errors.New("the script's watchdog is gone")
+	if err := awaitWatchdog(order.Setting.Meeting); err != nil {
+		return err
 	}
 	if err := os.Chdir(dir); err != nil {
 		if _, deleted := syscall.Getwd(); deleted != nil {

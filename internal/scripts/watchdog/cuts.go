@@ -35,12 +35,12 @@ type routes struct {
 	leads map[int32][]string
 }
 
-// watchRoutes follows the launch.
-func (w *watchdog) watchRoutes() {
+// watchRoutes begins with the launch, and so before the start. First is the share's own endpoint, if it has one.
+func (w *watchdog) watchRoutes(first *wire.Endpoint) {
 	if w.order.Task.Script == nil {
 		return
 	}
-	if first := w.state.Endpoint; watch.HasOtherShares(w.order) && !watch.InSlurmJob(w.order) {
+	if watch.HasOtherShares(w.order) && !watch.InSlurmJob(w.order) {
 		go w.routes.nodes.Watch(context.Background())
 		go w.followLayout(func() bool {
 			roster := findRoster(w.folder, w.memory)

@@ -15,8 +15,7 @@ import (
 
 // A receiver does the errands that come to a share's endpoint.
 type receiver struct {
-	// env is the supervisors' environment.
-	env        []string
+	start      *start
 	routes     step.Routes
 	calls      step.Calls
 	neighbours step.Neighbours
@@ -25,10 +24,10 @@ type receiver struct {
 }
 
 // newReceiver starts a supervisor for the job's first step, with room for so many tasks. Ctx ends when the share is stopped.
-func newReceiver(ctx context.Context, env []string, tasks int) *receiver {
+func newReceiver(ctx context.Context, start *start, mark string, tasks int) *receiver {
 	debug.SetGCPercent(400) // A start's handshakes then need no collection.
-	r := &receiver{env: env, spare: make(chan *started, 1)}
-	r.spare <- startSupervisor(step.Supervisor(env, tasks))
+	r := &receiver{start: start, spare: make(chan *started, 1)}
+	r.spare <- startSupervisor(step.Supervisor([]string{mark}, tasks))
 	context.AfterFunc(ctx, func() { r.takeSpare().dismiss() })
 	go r.routes.Watch(ctx)
 	return r
@@ -64,9 +63,17 @@ func (r *receiver) nextErrand(ctx context.Context, conn net.Conn, link *step.Lin
 
 // receive does the errand of a caller that has shown the endpoint's key.
 func (r *receiver) receive(ctx context.Context, conn net.Conn) {
-	link, env := step.NewLink(conn, conn), r.env
+	link := step.NewLink(conn, conn)
 	errand := r.nextErrand(ctx, conn, link)
 	if errand == nil {
+		return
+	}
+	if errand.GetForward() { // Each of the nodes behind it waits for its own start.
+		r.neighbours.Forward(ctx, conn, link, errand.Launch)
+		return
+	}
+	env, ok := r.start.await(ctx)
+	if !ok {
 		return
 	}
 	var next net.Conn
@@ -82,9 +89,6 @@ func (r *receiver) receive(ctx context.Context, conn net.Conn) {
 		patience, cancel := context.WithTimeout(ctx, step.Endurance)
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
-	case *wire.Errand_Forward:
-		r.neighbours.Forward(ctx, conn, link, errand.Launch)
-		return
 	case *wire.Errand_Sound:
 		if step.Stopping(jobenv.Value(env, step.MarkName)) {
 			reception.Trouble = "its job is being stopped"

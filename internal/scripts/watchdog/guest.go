@@ -67,7 +67,7 @@ func placeGuest(spec *rows.WatchdogSpec, owner *user.User, mayLogIn bool) error 
 		dir = ""
 	default:
 		launcher.enter("running its account's profile, for the variables in its folder's name")
-		env := append(jobenv.OfOwner(owner), guestsLogin(spec, owner)...)
+		env := append(jobenv.OfOwner(owner), loginOf(spec, owner)...)
 		if dir, whole = expand(task.Script.Dir, append(env, expandAll(task.Script.Env, env, true)...)); !whole {
 			return fmt.Errorf("%w: its name rests on a variable that is not set, as the job's id is not until the script begins", errNoFolder)
 		}
@@ -76,10 +76,12 @@ func placeGuest(spec *rows.WatchdogSpec, owner *user.User, mayLogIn bool) error 
 	return nil
 }
 
-// guestsLogin makes no complaint about an account that has no login shell, as a guest's may well not.
-func guestsLogin(spec *rows.WatchdogSpec, owner *user.User) []string {
-	if fields := passwdEntry(owner.Username); fields != nil && slices.Contains([]string{"nologin", "false"}, filepath.Base(strings.TrimSpace(fields[6]))) {
-		return nil
+// loginOf makes no complaint about a guest's account that has no login shell, as it may well not.
+func loginOf(spec *rows.WatchdogSpec, owner *user.User) []string {
+	if spec.Order.Task.Script.Guest {
+		if fields := passwdEntry(owner.Username); fields != nil && slices.Contains([]string{"nologin", "false"}, filepath.Base(strings.TrimSpace(fields[6]))) {
+			return nil
+		}
 	}
 	return loginEnvironment(spec, owner)
 }
@@ -88,9 +90,9 @@ func guestsLogin(spec *rows.WatchdogSpec, owner *user.User) []string {
 func overLogin(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
 	script := spec.Order.Task.Script
 	if !script.Guest {
-		return append(loginEnvironment(spec, owner), script.Env...)
+		return append(loginOf(spec, owner), script.Env...)
 	}
 	named := script.Env
-	script.Env = guestsLogin(spec, owner)
+	script.Env = loginOf(spec, owner)
 	return append(script.Env, expandAll(named, environment(spec, owner, dir), false)...)
 }

@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -66,9 +67,10 @@ func launch(spec *rows.WatchdogSpec) error {
 
 // tell adds fields to what the watchdog will read.
 func tell(word *wire.ShareState) error {
-	data, err := proto.Marshal(word)
+	var whole bytes.Buffer
+	_, err := protodelim.MarshalTo(&whole, word)
 	if err == nil {
-		_, err = syscall.Write(inherited, data)
+		_, err = syscall.Write(inherited, whole.Bytes())
 	}
 	return err
 }
@@ -78,12 +80,22 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
-	signWitness()
 	if err := placeGuest(spec, owner, true); err != nil {
 		return err
 	}
 	file, dir, err := moveIn(spec, owner)
 	if err != nil {
+		return err
+	}
+	if spec.Order.Task.Script.Login && startsAtExec(spec.Order) {
+		launcher.enter("running its owner's login profile")
+		loginOf(spec, owner) // What it gives is kept. If it fails it is run again, once the job has an output in which to say why.
+	}
+	if err := passGate(spec.Order); err != nil {
+		return err
+	}
+	signWitness()
+	if err := enterFolder(dir); err != nil { // It may have been made afresh meanwhile.
 		return err
 	}
 	if err := cmp.Or(tell(&wire.ShareState{Folder: jobenv.IdentifyPath(".")}), openStreams(spec.Order, dir, redirect)); err != nil {
@@ -109,11 +121,15 @@ func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err er
 		return "", "", fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	syscall.Umask(jobenv.UmaskOf(script))
+	return file, dir, enterFolder(dir)
+}
+
+func enterFolder(dir string) error {
 	launcher.enter("entering the working folder")
 	if err := os.Chdir(dir); err != nil {
-		return "", "", fmt.Errorf("%w: %w", errNoFolder, withoutPath(err))
+		return fmt.Errorf("%w: %w", errNoFolder, withoutPath(err))
 	}
-	return file, dir, nil
+	return nil
 }
 
 // begin is the last step before the share counts as started.
@@ -140,7 +156,7 @@ func dieWithWatchdog() error {
 		return os.NewSyscallError("prctl", err)
 	}
 	if watchdog, err := unix.Getsid(0); err != nil || watchdog != os.Getppid() {
-		return errors.New("the script's watchdog is gone")
+		return errNoWatchdog
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ type layout struct {
 	stamp string
 }
 
-// layout returns the latest, once all of the script's nodes have started.
+// layout returns the latest, once all of the script's nodes are ready.
 func (a *allocator) layout() *layout {
 	a.reading.Lock()
 	defer a.reading.Unlock()
@@ -98,10 +98,12 @@ func (a *allocator) places(nodes string) []*wire.Place {
 	return places
 }
 
-// findRoster returns the latest, or nil until all of the script's nodes have started.
+// findRoster returns the latest, or nil until all of the script's nodes are ready. One from before a swap is of no use.
 func findRoster(f folder, m *memory) (latest *wire.Roster) {
+	swapped := &wire.Roster{}
+	_ = f.read(swapFile, swapped) // There is seldom one.
 	for _, roster := range rostersIn(f, rosterFile, m) {
-		if len(roster.Endpoints) > 0 && roster.Version >= latest.GetVersion() {
+		if len(roster.Endpoints) > 0 && roster.Version >= latest.GetVersion() && roster.Swaps >= swapped.Swaps {
 			latest = roster
 		}
 	}

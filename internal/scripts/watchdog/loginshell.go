@@ -43,7 +43,7 @@ func OwnProfile(mark string) *Profile {
 	return profile
 }
 
-// LoginEnvOf returns the variables that a pilot has taken from the profile before the start, or nil.
+// LoginEnvOf returns the variables that have been taken from the profile before the start, or nil.
 func LoginEnvOf(order *wire.StartShare) (env []string) {
 	for _, entry := range order.GetSetting().GetLoginEnv() {
 		env = append(env, string(entry))
@@ -51,8 +51,8 @@ func LoginEnvOf(order *wire.StartShare) (env []string) {
 	return env
 }
 
-// loginEnvironment returns the variables of the owner's login shell. If that fails, the
-// script runs without them, as it would after a broken profile.
+// loginEnvironment returns the variables of the owner's login shell, and keeps them in the order. If
+// the shell fails, the script runs without them, as it would after a broken profile.
 func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	if env := LoginEnvOf(spec.Order); env != nil {
 		return env
@@ -60,6 +60,10 @@ func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	profile, err := runProfile(spec, owner, "")
 	if err != nil {
 		warn(err)
+	}
+	spec.Order.Setting = cmp.Or(spec.Order.Setting, &wire.Setting{})
+	for _, entry := range profile.Env {
+		spec.Order.Setting.LoginEnv = append(spec.Order.Setting.LoginEnv, []byte(entry))
 	}
 	return profile.Env
 }

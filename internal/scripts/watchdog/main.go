@@ -66,16 +66,11 @@ func Main(args []string) error {
 	if len(args) > 1 && args[1] == rehearseWord {
 		return printRehearsal(spec)
 	}
-	if len(args) > 1 && (args[1] == launchWord || args[1] == visitWord) {
-		if swapped, setting := (&wire.Roster{}), spec.Order.Setting; f.read(swapFile, swapped) == nil {
-			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
-			if swapped.Groups != nil {
-				setting.Meeting.Groups = swapped.Groups
-			}
-		}
-		if args[1] == visitWord {
-			return superviseVisit(spec)
-		}
+	if len(args) > 1 && args[1] == visitWord {
+		takeNodes(spec.Order, presentNodes(f, &memory{}))
+		return superviseVisit(spec)
+	}
+	if len(args) > 1 && args[1] == launchWord {
 		return launch(spec)
 	}
 	m := &memory{}

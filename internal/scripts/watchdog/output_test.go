@@ -17,6 +17,7 @@ func TestALauncherThatStallsAsItEmptiesTheOutputSparesALaterAttempts(t *testing.
 	r.write("out", "another job's\n")
 	first := folder(filepath.Join(t.TempDir(), "first"))
 	stalled := r.traced("-e trace=ftruncate -e inject=ftruncate:delay_enter=2s", string(first), launchWord)
+	stalled.ExtraFiles = r.withOpenGate(nil)
 	if err := cmp.Or(first.create(r.scripts.newSpec(r.order)), stalled.Start()); err != nil {
 		t.Fatal(err)
 	}
@@ -44,6 +45,7 @@ func TestALauncherThatStallsAndCanLeaveNoNoticeSendsALaterAttemptsOutputElsewher
 	notice := noticeFor(r.order, filepath.Join(r.work, "out"), info)
 	first := folder(filepath.Join(t.TempDir(), "first"))
 	stalled := r.traced("-e trace=ftruncate,fcntl -e inject=ftruncate:delay_enter=2s -e inject=fcntl:error=ENOLCK -P "+filepath.Join(r.work, "out"), string(first), launchWord)
+	stalled.ExtraFiles = r.withOpenGate(nil)
 	if err := cmp.Or(os.Mkdir(notice, 0o700), first.create(r.scripts.newSpec(r.order)), stalled.Start()); err != nil {
 		t.Fatal(err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 // findOwner looks an account up. A static program can read only /etc/passwd and
@@ -37,7 +38,7 @@ const lookupPatience = 3 * time.Second
 
 // awaitOwner is becomeOwner for a launch.
 func awaitOwner(order *wire.StartShare) (*user.User, error) {
-	for until := min(Now().Add(lookupPatience), core.Time(order.Window.Closes).Add(-stalledAfter)); ; time.Sleep(longestNap) {
+	for until := min(max(Now(), agent.Opening(order)).Add(lookupPatience), core.Time(order.Window.Closes).Add(-stalledAfter)); ; time.Sleep(longestNap) {
 		owner, err := becomeOwner(order.Task)
 		if _, mayPass := errors.AsType[lookupError](err); !mayPass || Now() >= until {
 			return owner, err

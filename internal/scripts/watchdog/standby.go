@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os/signal"
+	"os/user"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,7 +38,7 @@ func standBy(spec *rows.WatchdogSpec) error {
 	order := spec.Order
 	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer cancel()
-	listener, endpoint, env, err := openEndpoint(spec)
+	listener, endpoint, owner, err := openEndpoint(spec)
 	switch _, mayPass := errors.AsType[lookupError](err); {
 	case err != nil && order.Task.Script != nil:
 		return err // Piece 0 could not learn of the trouble.
@@ -46,19 +47,63 @@ func standBy(spec *rows.WatchdogSpec) error {
 	case err != nil:
 		endpoint = &wire.Endpoint{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	word := &wire.ShareState{Endpoint: endpoint, Misfired: err != nil || findFolder(order) != nil}
-	if err := cmp.Or(tell(word), begin(order)); err != nil {
+	if err := tell(&wire.ShareState{Endpoint: endpoint, Misfired: err != nil || findFolder(order) != nil}); err != nil {
+		return err
+	}
+	var serving sync.WaitGroup
+	start := &start{done: make(chan struct{})}
+	if listener != nil {
+		tasks := int(slices.Max(append(order.Setting.Cpus, 1))) * len(order.Nodes)
+		serving.Go(func() { serve(ctx, listener, newReceiver(ctx, start, mark(spec), tasks)) })
+	}
+	passed := make(chan error, 1)
+	go func() { passed <- passGate(order) }()
+	select {
+	case err = <-passed:
+	case <-ctx.Done():
+		return errStopped
+	}
+	if start.env = []string{mark(spec)}; err == nil && order.Task.Script != nil {
+		start.env = environment(spec, owner, "/")
+	}
+	if err == nil {
+		err = begin(order)
+	}
+	if err != nil {
 		return err // The pipe is still open, to say why.
 	}
 	if err := syscall.Close(inherited); err != nil {
 		return err
 	}
-	if listener == nil {
-		<-ctx.Done()
-		return nil
+	close(start.done)
+	<-ctx.Done()
+	serving.Wait()
+	return nil
+}
+
+// A start is that of a share which stands by. Its listener answers the survey of routes before that, and runs nothing.
+type start struct {
+	done chan struct{}
+	env  []string
+}
+
+// await returns the supervisors' environment, unless the share is stopped before it has started.
+func (s *start) await(ctx context.Context) (env []string, started bool) {
+	select {
+	case <-s.done:
+	case <-ctx.Done():
 	}
+	select {
+	case <-s.done:
+		return s.env, true
+	default:
+		return nil, false
+	}
+}
+
+// serve returns once ctx has ended, and its callers' errands have.
+func serve(ctx context.Context, listener net.Listener, receiver *receiver) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	receiver := newReceiver(ctx, env, int(slices.Max(append(order.Setting.Cpus, 1)))*len(order.Nodes))
 	var callers sync.WaitGroup
 	for unknown := make(chan struct{}, strangers); ; {
 		conn, err := listener.Accept()
@@ -81,7 +126,6 @@ func standBy(spec *rows.WatchdogSpec) error {
 		})
 	}
 	callers.Wait()
-	return nil
 }
 
 // findFolder returns why the script's tasks could not work in its folder, if that shows at once.
@@ -98,17 +142,17 @@ func findFolder(order *wire.StartShare) error {
 	return nil
 }
 
-// openEndpoint becomes the owner and listens. It also returns the supervisors' environment.
-func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []string, error) {
+// openEndpoint becomes the owner and listens.
+func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, *user.User, error) {
 	order := spec.Order
 	owner, err := awaitOwner(order)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	host, port := order.Setting.Host, 0
-	endpoint, env := &wire.Endpoint{Key: rand.Text()}, []string{mark(spec)}
+	endpoint := &wire.Endpoint{Key: rand.Text()}
 	if piece := int(order.Task.Piece); order.Task.Script != nil {
-		endpoint, env, port = step.EndpointOfPiece(order, piece), environment(spec, owner, "/"), jobenv.Port(order, piece)
+		endpoint, port = step.EndpointOfPiece(order, piece), jobenv.Port(order, piece)
 	}
 	config, err := step.Lock(endpoint.Key)
 	if err != nil {
@@ -126,5 +170,5 @@ func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []stri
 	}
 	endpoint.Public, _ = step.KeyPair(endpoint.Key)
 	endpoint.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
-	return step.Guard(listener, config), endpoint, env, nil
+	return step.Guard(listener, config), endpoint, owner, nil
 }

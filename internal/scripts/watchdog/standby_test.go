@@ -3,7 +3,6 @@ package watchdog
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,13 +76,13 @@ func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 		}
 		// The shell stands in for the watchdog, which leads the launcher's session.
 		launcher := exec.Command("/bin/sh", "-c", `"$@"; exit`, "sh", fmt.Sprintf("/proc/%d/exe", os.Getpid()), "watchdog", string(run), launchWord)
-		launcher.ExtraFiles, launcher.SysProcAttr = []*os.File{say}, &syscall.SysProcAttr{Setsid: true}
+		launcher.ExtraFiles, launcher.SysProcAttr = r.withOpenGate(say), &syscall.SysProcAttr{Setsid: true}
 		ended := launcher.Run()
 		say.Close()
 		word := &wire.ShareState{}
-		data, err := io.ReadAll(said)
+		err = readWords(said, func(more *wire.ShareState) { proto.Merge(word, more) })
 		said.Close()
-		if err := cmp.Or(err, proto.Unmarshal(data, word)); err != nil || word.Outcome != wire.Outcome_OUTCOME_NOT_STARTED {
+		if err != nil || word.Outcome != wire.Outcome_OUTCOME_NOT_STARTED {
 			t.Errorf("with a script: %v; the launcher ended with %v, and said %v, %v", scripted, ended, word, err)
 		}
 	}

@@ -54,6 +54,7 @@ type watchdog struct {
 	freezeLog freezeLog
 	shield    shield
 	child     *os.Process
+	gate      *os.File
 	routes    routes
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold      func() bool
@@ -186,13 +187,14 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 	if cmd.Env = []string{oneThread}; standsBy(w.order) {
 		cmd.Env = []string{step.FewThreads}
 	}
-	cue, cueErr := w.openWait()
+	go w.followCues()
+	gate, gateErr := w.makeGate()
 	said, say, err := os.Pipe()
-	if err = cmp.Or(err, cueErr); err == nil {
+	if err = cmp.Or(err, gateErr); err == nil {
 		defer say.Close()
-		defer cue.Close()
+		defer gate.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
-		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file, cue}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file, gate}, &syscall.SysProcAttr{Setpgid: true}
 		err = cmd.Start()
 	}
 	if err != nil {
@@ -201,6 +203,9 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 	w.child, w.finishLine = cmd.Process, newFinishLine(cmd.Process.Pid)
 	prober, err := w.startProber()
 	go w.reap(cmd.Process.Pid, prober, said)
+	if !standsBy(w.order) {
+		w.watchRoutes(nil)
+	}
 	return nil, err
 }
 
@@ -247,5 +252,12 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	w.report.Script = int32(w.child.Pid)
 	go w.signaller.run(w.child.Pid)
 	w.rules.Launched(news)
-	w.watchRoutes()
+}
+
+// listening takes the first word of a launcher that stands by. One that has misfired is told of only with its start, and so after an inquiry.
+func (w *watchdog) listening(news *wire.ShareState) {
+	if !news.Misfired {
+		w.rules.Listening(news.Endpoint)
+	}
+	w.watchRoutes(news.Endpoint)
 }

@@ -1,7 +1,8 @@
 package watchdog
 
 import (
-	"cmp"
+	"bufio"
+	"errors"
 	"io"
 	"os"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
@@ -61,9 +63,12 @@ func (w *watchdog) hearLauncher(said *os.File) *wire.ShareState {
 		}
 	}).Stop()
 	news := &wire.ShareState{}
-	data, err := io.ReadAll(said)
-	closed := Now()
-	switch err = cmp.Or(err, proto.Unmarshal(data, news)); {
+	err := readWords(said, func(word *wire.ShareState) {
+		if proto.Merge(news, word); word.Endpoint != nil {
+			w.events <- func() { w.listening(word) }
+		}
+	})
+	switch closed := Now(); {
 	case err == nil && news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED:
 	case killed.Load() && news.Started == 0:
 		return watch.Setback("its launch took too long")
@@ -76,6 +81,19 @@ func (w *watchdog) hearLauncher(said *os.File) *wire.ShareState {
 		news.Started = int64(closed)
 	}
 	return news
+}
+
+// readWords passes on what a launcher tells, until its pipe has closed.
+func readWords(said io.Reader, hear func(*wire.ShareState)) error {
+	for words := bufio.NewReader(said); ; {
+		word := &wire.ShareState{}
+		if err := protodelim.UnmarshalFrom(words, word); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		hear(word)
+	}
 }
 
 func isHungUp(pipe *os.File) (hungUp bool) {

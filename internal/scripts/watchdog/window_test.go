@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -163,7 +162,7 @@ func waitsFor(locks string, inode uint64) bool {
 	return strings.Contains(next, "->")
 }
 
-func TestKnownAPieceWithASlowProfileNeverStarts(t *testing.T) {
+func TestAPiecesSlowProfileRunsBeforeItsWindowOpens(t *testing.T) {
 	if !withProfile(t, "sleep 5") {
 		return
 	}
@@ -171,10 +170,7 @@ func TestKnownAPieceWithASlowProfileNeverStarts(t *testing.T) {
 	opens := Now().Add(8 * time.Second)
 	r.order.Task.Script.Login, r.order.Lease, r.order.Task.Sizes = true, int64(core.LeaseStep), []int32{1, 1}
 	r.order.Window = &wire.Window{Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))}
-	r.scripts.Start(r.order)
-	var wrong error
-	if end := r.await(func(s *wire.ShareState) bool { return s.Ended != 0 }); !end.Ran {
-		wrong = errors.New("there was time for its profile before T: " + end.Detail)
+	if end := r.run(wire.Outcome_OUTCOME_COMPLETED); core.Time(end.Started) < opens {
+		t.Errorf("it started %v early", opens.Sub(core.Time(end.Started)))
 	}
-	knownbug.Expect(t, "Q17: a slow profile keeps a piece from starting", wrong)
 }
