@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -22,10 +21,9 @@ func (r *rig) withOpenGate(say *os.File) []*os.File {
 }
 
 // promise gives the rig's share a window that opens after a time.
-func (r *rig) promise(after time.Duration) core.Time {
+func (r *rig) promise(after time.Duration) {
 	opens := Now().Add(after)
 	r.order.Lease, r.order.Window = int64(time.Hour), &wire.Window{Opens: int64(opens), Closes: int64(opens.Add(patience))}
-	return opens
 }
 
 func TestANodeListensBeforeItsStartAndRunsNoTaskIfThatNeverComes(t *testing.T) {
