@@ -7,6 +7,7 @@ package pmix
 
 import (
 	"bytes"
+	"context"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -48,12 +49,14 @@ type Proxy struct {
 
 // Open listens on loopback. Mark is the job's, and up takes messages to the step's caller.
 func Open(world *wire.World, mark string, up func(*wire.WireUp)) (*Proxy, error) {
-	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // Trying for that would take longer than all the rest.
+	listener, err := plain.Listen(context.Background(), "tcp4", "127.0.0.1:0")
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for PMIx, which --mpi=none would do without: %w", err)
 	}
 	p := &Proxy{
-		world: world, names: jobenv.NodeNames(world.Nodes), mark: mark, up: up, listener: listener,
+		world: world, names: jobenv.NodeNames(world.Nodes), mark: mark, up: up, listener: listener.(*net.TCPListener),
 		pids: map[int32]func() int{}, servers: map[int32]*server{},
 	}
 	go p.serve()

@@ -39,7 +39,7 @@ type forwarder struct {
 // forwarders has one for each endpoint that is not called directly.
 type forwarders map[*wire.Endpoint]*forwarder
 
-// chooseForwarders divides endpoints into as many runs as each is long. The first of each forwards to the rest.
+// chooseForwarders divides endpoints into as many runs as each is long. The first of each forwards to them all, itself included.
 // Through leads to all of them. Launch is nil unless the calls are for tasks.
 func chooseForwarders(through, endpoints []*wire.Endpoint, launch *wire.Launch) forwarders {
 	if len(endpoints) < fewestForwarded {
@@ -48,7 +48,7 @@ func chooseForwarders(through, endpoints []*wire.Endpoint, launch *wire.Launch) 
 	chosen := forwarders{}
 	for run := range slices.Chunk(endpoints, int(math.Ceil(math.Sqrt(float64(len(endpoints)))))) {
 		first := &forwarder{way: append(slices.Clip(through), run[0]), launch: launch}
-		for _, endpoint := range run[1:] {
+		for _, endpoint := range run {
 			chosen[endpoint] = first
 		}
 	}

@@ -151,7 +151,11 @@ func TestACallerHandshakesWithAboutTheRootOfItsNodes(t *testing.T) {
 		for i := range endpoints {
 			endpoints[i] = &wire.Endpoint{}
 		}
-		if got := nodes - len(chooseForwarders(nil, endpoints, nil)); got != direct {
+		via, distinct := chooseForwarders(nil, endpoints, nil), map[*forwarder]bool{}
+		for _, f := range via {
+			distinct[f] = true
+		}
+		if got := nodes - len(via) + len(distinct); got != direct {
 			t.Errorf("of %d nodes, %d are called directly, want %d", nodes, got, direct)
 		}
 	}

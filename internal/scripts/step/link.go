@@ -36,6 +36,8 @@ const (
 	SupervisorWord = "tasks"
 	// FewThreads is for a process that passes messages on. More would spin, and with one it would wait for each system call.
 	FewThreads = "GOMAXPROCS=2"
+	// GCPercent lets a step start with no collection.
+	GCPercent = 400
 	// Chunk is the most input or output in one message, and so the longest line that stays whole.
 	Chunk = 32 << 10
 	// Endurance is how long a step waits for a node that does not answer. It outlasts the usual
@@ -80,6 +82,14 @@ func encode(to []byte, m proto.Message) []byte {
 		return to
 	}
 	return encoded
+}
+
+// LoadCodecs has the tables built that a step's messages need, which takes most of a millisecond at their first use.
+func LoadCodecs() {
+	launch := &wire.Launch{Tasks: []*wire.Launch_Member{{}}, World: &wire.World{}}
+	proto.Size(&wire.Errand{Launch: launch, Body: &wire.Errand_Onward{Onward: &wire.Endpoint{}}})
+	proto.Size(&wire.ToTasks{})
+	proto.Size(&wire.FromTasks{})
 }
 
 // sendAll sends one message on many links, and encodes it once. It does not wait, so

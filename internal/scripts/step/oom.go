@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -33,7 +34,9 @@ func (w OOMWatch) Explains(end *os.ProcessState) bool {
 
 // OOMCounter returns the file that counts kills for lack of memory, in the smallest
 // control group around this process that has one. The machine's counts every neighbour's too.
-func OOMCounter() string {
+var OOMCounter = sync.OnceValue(findOOMCounter)
+
+func findOOMCounter() string {
 	self, _ := procfs.Self()
 	groups, _ := self.Cgroups() // Without them, there is still the machine's.
 	for _, group := range groups {

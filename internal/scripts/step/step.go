@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"tutti/internal/contract/wire"
@@ -82,6 +83,7 @@ func (j *Job) Launched() bool { return j.launched }
 
 // Join finds this process's job, and waits until all its nodes have started.
 func (j *Job) Join() (*Group, error) {
+	debug.SetGCPercent(GCPercent)
 	allocator, mark, err := dialOwn()
 	if err != nil {
 		return nil, err

@@ -25,11 +25,13 @@ type receiver struct {
 
 // newReceiver starts a supervisor for the job's first step, with room for so many tasks. Ctx ends when the share is stopped.
 func newReceiver(ctx context.Context, start *start, mark string, tasks int) *receiver {
-	debug.SetGCPercent(400) // A start's handshakes then need no collection.
+	debug.SetGCPercent(step.GCPercent)
 	r := &receiver{start: start, spare: make(chan *started, 1)}
 	r.spare <- startSupervisor(step.Supervisor([]string{mark}, tasks))
 	context.AfterFunc(ctx, func() { r.takeSpare().dismiss() })
 	go r.routes.Watch(ctx)
+	step.LoadCodecs()
+	step.OOMCounter()
 	return r
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"syscall"
@@ -63,6 +64,7 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &supervisor{grace: grace, link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
+	warmUp()
 	launch := &wire.Launch{}
 	for len(launch.Tasks) == 0 {
 		order := &wire.ToTasks{}
@@ -102,6 +104,18 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 	for range orders { //nolint:revive // It only waits for the caller to close.
 	}
 	return nil
+}
+
+// warmUp does ahead of a launch what the libraries would do at their first use.
+func warmUp() {
+	// Its collector would compete with the tasks for the node's CPUs.
+	debug.SetGCPercent(800)
+	step.LoadCodecs()
+	resetSignals()
+	oomScore()
+	if self, err := os.FindProcess(os.Getpid()); err == nil { // That tries whether the kernel has descriptors for processes.
+		_ = self.Release() // Nothing else has it.
+	}
 }
 
 func (s *supervisor) listen(orders chan<- *wire.ToTasks) {

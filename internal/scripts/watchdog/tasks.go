@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -26,9 +25,8 @@ func (s *supervisor) start(launch *wire.Launch) error {
 	if err := cmp.Or(becomeSubreaper(), os.Chdir(dir)); err != nil {
 		return err
 	}
-	// Its threads and its collector would compete with the tasks for the node's CPUs.
+	// More threads would compete with the tasks for the node's CPUs.
 	runtime.GOMAXPROCS(min(runtime.NumCPU(), starters, len(launch.Tasks)+1))
-	debug.SetGCPercent(800)
 	syscall.Umask(int(launch.Umask))
 	path, args, env, err := command(launch)
 	if err != nil {
@@ -61,26 +59,31 @@ func (s *supervisor) start(launch *wire.Launch) error {
 // starters is how many tasks are started at once. Each start waits for its child to get a CPU.
 const starters = 8
 
-// startEach calls start for every task, on threads that then stay. The kernel kills a task when its thread ends.
+// startEach calls start for every task, on this thread, which must be locked, and on others that then stay.
+// The kernel kills a task when its thread ends.
 func startEach(tasks []*wire.Launch_Member, start func(*wire.Launch_Member)) {
-	queue := make(chan *wire.Launch_Member)
-	var starting sync.WaitGroup
-	for range min(starters, len(tasks)) {
-		starting.Add(1)
-		go func() {
-			runtime.LockOSThread()
-			resetSignals()
-			for task := range queue {
-				start(task)
-			}
-			starting.Done()
-			select {}
-		}()
-	}
+	queue := make(chan *wire.Launch_Member, len(tasks))
 	for _, task := range tasks {
 		queue <- task
 	}
 	close(queue)
+	startSome := func() {
+		resetSignals()
+		for task := range queue {
+			start(task)
+		}
+	}
+	var starting sync.WaitGroup
+	for range min(starters, len(tasks)) - 1 {
+		starting.Add(1)
+		go func() {
+			runtime.LockOSThread()
+			startSome()
+			starting.Done()
+			select {}
+		}()
+	}
+	startSome()
 	starting.Wait()
 }
 
