@@ -4,7 +4,7 @@
 //	wide-start sample ADDRESS >MACHINE.samples   on every machine: records its clock's error, and its load, until it is stopped
 //	wide-start run SBATCH TUTTI RUNS PIECE... >FILE.marks
 //	                                             submits a hetjob so many times. Each PIECE is the options of one het group
-//	wide-start report FILE.marks *.samples       prints the table
+//	wide-start report FILE.marks *.samples       prints the table. With --begin in a PIECE, its times count from T
 //
 // It must be at the same path on every machine, since the job runs it as its ranks.
 package main

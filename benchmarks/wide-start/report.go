@@ -15,6 +15,8 @@ import (
 var (
 	phases     = []string{"T", "watchdog", "listener", "script", "supervisor", "rank", "over", "completed"}
 	aboveARank = []string{"supervisor", "listener", "watchdog"}
+	// shares are those of the nodes in the table's columns.
+	shares = [3]float64{0.5, 0.9, 1}
 )
 
 // machines has each one's readings, in order.
@@ -56,22 +58,41 @@ func report(args []string) error {
 		}
 		sampled[readings[0].Host] = readings
 	}
+	cells := map[string][3][]float64{}
 	for len(marks) > 0 {
 		end := 1 + slices.IndexFunc(marks[1:], func(m mark) bool { return m.What == "submitted" })
 		end = cmp.Or(end, len(marks))
-		if err := reportRun(marks[:end], sampled); err != nil {
+		times, err := reportRun(marks[:end], sampled)
+		if err != nil {
 			return err
+		}
+		for phase, all := range times {
+			row := cells[phase]
+			for i, share := range shares {
+				row[i] = append(row[i], 1000*quantile(all, share))
+			}
+			cells[phase] = row
 		}
 		marks = marks[end:]
 	}
+	fmt.Println("\nThe medians of all runs")
+	for _, phase := range phases {
+		row := cells[phase]
+		fmt.Printf("%-10s %6.0f %6.0f %6.0f\n", phase, quantile(row[0], 0.5), quantile(row[1], 0.5), quantile(row[2], 0.5))
+	}
+	fmt.Printf("The last rank in each: %.0f\n", cells["rank"][2])
 	return nil
 }
 
-func reportRun(marks []mark, sampled machines) error {
-	began, times, lastRank := marks[0].At, map[string][]float64{}, map[string]float64{}
+// reportRun returns the times of each phase. They count from the submission, or from T if that was promised ahead.
+func reportRun(marks []mark, sampled machines) (map[string][]float64, error) {
+	began, from, times, lastRank := marks[0].At, "the submission", map[string][]float64{}, map[string]float64{}
+	if script := slices.IndexFunc(marks, func(m mark) bool { return m.What == "script" }); script >= 0 && marks[0].Ahead {
+		began, from = marks[script].T, "T"
+	}
 	for _, m := range marks[1:] {
 		if sampled[m.Host] == nil {
-			return fmt.Errorf("%s has no samples", m.Host)
+			return nil, fmt.Errorf("%s has no samples", m.Host)
 		}
 		zero := began + sampled.near(m.Host, m.At).Ahead
 		times[m.What] = append(times[m.What], m.At-zero)
@@ -85,12 +106,12 @@ func reportRun(marks []mark, sampled machines) error {
 			}
 		}
 	}
-	fmt.Printf("\n%d ranks; ms from the submission: half, 90%%, last\n", len(times["rank"]))
+	fmt.Printf("\n%d ranks; ms from %s: half, 90%%, last\n", len(times["rank"]), from)
 	for _, phase := range phases {
 		fmt.Printf("%-10s %6.0f %6.0f %6.0f\n", phase, 1000*quantile(times[phase], 0.5), 1000*quantile(times[phase], 0.9), 1000*quantile(times[phase], 1))
 	}
 	reportLoad(sampled, lastRank, began, began+quantile(times["rank"], 0.9))
-	return nil
+	return times, nil
 }
 
 // reportLoad describes the machines that ran ranks, taken together, and then the busiest machines and those whose ranks came last.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,10 +22,12 @@ type mark struct {
 	// T is the agreed start. Above has when the processes above this one began, from its parent up, to the kernel's tick.
 	T     float64   `json:",omitempty"`
 	Above []float64 `json:",omitempty"`
+	// Ahead says of a submission that it names a time to begin.
+	Ahead bool `json:",omitempty"`
 }
 
 func printMark(args []string) error {
-	m := mark{What: args[0], At: now()}
+	m := mark{What: args[0], At: now(), Ahead: slices.ContainsFunc(args, func(word string) bool { return strings.Contains(word, "--begin") })}
 	var sinceBoot unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot); err != nil {
 		return err
@@ -65,7 +68,7 @@ func run(args []string) error {
 	for range runs {
 		submit := exec.Command(sbatch, "--parsable", "--wait")
 		submit.Stdin, submit.Stderr = strings.NewReader(script), os.Stderr
-		if err := printMark([]string{"submitted"}); err != nil {
+		if err := printMark(append([]string{"submitted"}, pieces...)); err != nil {
 			return err
 		}
 		said, err := submit.Output()
