@@ -18,9 +18,11 @@ import (
 // A fakeNode answers errands as a node's endpoint does. For a supervisor it has one that says its key many times.
 type fakeNode struct {
 	*wire.Endpoint
-	supervisors atomic.Int32
-	calls       Calls
-	neighbours  Neighbours
+	supervisors, handshakes atomic.Int32
+	// told has the environment of each errand for tasks.
+	told       chan string
+	calls      Calls
+	neighbours Neighbours
 }
 
 const repeats = 20_000
@@ -30,7 +32,7 @@ func fakeNodes(ctx context.Context, t *testing.T, count int, forward bool) (node
 	t.Helper()
 	served = &sync.WaitGroup{}
 	for i := range count {
-		node := &fakeNode{Endpoint: &wire.Endpoint{Key: fmt.Sprint("key", i)}}
+		node := &fakeNode{Endpoint: &wire.Endpoint{Key: fmt.Sprint("key", i)}, told: make(chan string, 100)}
 		lock, err := Lock(node.Key)
 		if err != nil {
 			t.Fatal(err)
@@ -53,8 +55,12 @@ func fakeNodes(ctx context.Context, t *testing.T, count int, forward bool) (node
 func (n *fakeNode) serve(ctx context.Context, conn net.Conn, forward bool) {
 	defer conn.Close()
 	link, errand := NewLink(conn, conn), &wire.Errand{}
+	n.handshakes.Add(1)
+	for link.Receive(errand) == nil && errand.GetProbe() != nil {
+		link.Send(&wire.Reception{})
+		errand = &wire.Errand{}
+	}
 	switch {
-	case link.Receive(errand) != nil:
 	case errand.GetForward() && forward:
 		n.neighbours.Forward(ctx, conn, link, errand.Launch)
 	case errand.GetAllocator():
@@ -62,6 +68,7 @@ func (n *fakeNode) serve(ctx context.Context, conn net.Conn, forward bool) {
 		link.Send(&wire.Layout{Wish: wire.Wish_WISH_REQUEUE})
 	case errand.GetTasks() > 0:
 		n.supervisors.Add(1)
+		n.told <- string(errand.Launch.GetEnv())
 		var caller io.Writer = conn
 		if errand.Call != "" {
 			call, done := n.calls.Take(ctx, errand.Call, conn, link)
@@ -159,4 +166,38 @@ func TestACallerHandshakesWithAboutTheRootOfItsNodes(t *testing.T) {
 			t.Errorf("of %d nodes, %d are called directly, want %d", nodes, got, direct)
 		}
 	}
+}
+
+func TestAFirstStepNeedsNoHandshakeBeyondItsForwarders(t *testing.T) {
+	nodes, _ := fakeNodes(t.Context(), t, 36, true)
+	roster := &wire.Roster{Endpoints: append([]*wire.Endpoint{{}}, endpointsOf(nodes)...)}
+	// A host that stalls can send a call the direct way, which costs a handshake. So it is enough that one try is clean.
+	var handshakes int32
+	for range 10 {
+		if !Survey(roster, nil, &Routes{}) {
+			continue
+		}
+		part := &Part{Group: &Group{layout: &wire.Layout{Roster: roster}}, Request: &Request{}}
+		part.describe([]string{"COMMON=all"}, nil)
+		for _, node := range nodes {
+			node.handshakes.Store(0)
+			set := newTaskSet([]*wire.Endpoint{node.Endpoint}, node.Key, part)
+			set.launch.Tasks, part.taskSets = make([]*wire.Launch_Member, 1), append(part.taskSets, set)
+		}
+		defer part.chooseForwarders().close()
+		handshakes = 0
+		for i, set := range part.taskSets {
+			if err := set.connect(t.Context(), Patience); err != nil {
+				t.Fatal(err)
+			}
+			if env := <-nodes[i].told; env != "COMMON=all\x00" {
+				t.Fatalf("%s was told %q", set.name, env)
+			}
+			handshakes += nodes[i].handshakes.Load()
+		}
+		if handshakes == 6 {
+			return
+		}
+	}
+	t.Errorf("the step took %d handshakes, want one for each of 6 forwarders", handshakes)
 }

@@ -24,9 +24,9 @@ type taskSet struct {
 	way []*wire.Endpoint
 	via forwarders
 	// call is nil unless it was reached through one.
-	call   *Call
-	name   string // that of its first node
-	group  *Group
+	call  *Call
+	name  string // that of its first node
+	group *Group
 	// common is the launch of its whole part, which goes ahead. Launch has what is its own, and starts the tasks.
 	common, launch *wire.Launch
 
