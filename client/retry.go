@@ -85,6 +85,8 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 	replica := int(s.leader.Load())
 	// known is the last replica that this call has known to lead.
 	known := replica
+	// named has a bit for each replica that it has tried as the leader. News of another is followed with no rest.
+	named := 1 << replica
 	defer s.suspect(ctx)()
 	for tries := 1; ctx.Err() == nil; tries++ {
 		v := s.try(ctx, replica, patienceLeft(time.Since(began)), false, send)
@@ -113,7 +115,11 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 			return s.lastWord(connect.NewError(connect.CodeUnauthenticated,
 				"the credential is not valid for the site at "+s.addresses()[replica]+": "+v.err.Message()), false)
 		}
-		switch news := v.proven && v.leader-1 != known; {
+		hint := v.leader >= 1 && v.leader <= len(s.addresses()) && named&(1<<(v.leader-1)) == 0
+		if hint {
+			named |= 1 << (v.leader - 1)
+		}
+		switch news := hint || v.proven && v.leader-1 != known; {
 		case v.pause > 0:
 			sleep(ctx, v.pause)
 		case tries%len(s.addresses()) == 0 && !news:

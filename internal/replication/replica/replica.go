@@ -137,6 +137,13 @@ func (r *Replica) HungUp(with core.Addr) {
 	}
 }
 
+// Gone follows HungUp, if nothing listens at the other process's address any more. It too is only a hint.
+func (r *Replica) Gone(addr core.Addr) {
+	if addr.Peer == r.config.Addr.Peer {
+		r.node.Gone(addr.Replica)
+	}
+}
+
 // Serve takes a client's call, as part of a batch.
 func (r *Replica) Serve(call *core.Call) {
 	switch {

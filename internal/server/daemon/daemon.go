@@ -168,7 +168,8 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 	}
 	network := transport.Config{
-		Site: d.roomy, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
+		Site: d.roomy, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Gone: d.inbox.gone,
+		Learned: d.learned, Log: d.log,
 	}
 	if d.Addr.Agent != 0 && !d.guest {
 		network.KeptAddresses, network.KeepAddresses = d.keptAddresses(ctx)

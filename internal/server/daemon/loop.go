@@ -22,10 +22,11 @@ const (
 	slowBatch = 250 * time.Millisecond
 )
 
-// A delivery without an envelope says that its sender's connection has ended.
+// A delivery without an envelope says that its sender's connection has ended, or that its sender is gone.
 type delivery struct {
 	from     core.Addr
 	envelope *wire.Envelope
+	gone     bool
 }
 
 // An inbox holds what has come for the loop. Replicas have a channel of their
@@ -47,12 +48,16 @@ func newInbox(size int) *inbox {
 }
 
 func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
+	in.put(delivery{from: from, envelope: envelope})
+}
+
+func (in *inbox) put(d delivery) {
 	queue := in.replicas
-	if from.Agent != 0 || from.Partner() != 0 {
+	if d.from.Agent != 0 || d.from.Partner() != 0 {
 		queue = in.agents
 	}
 	select {
-	case queue <- delivery{from, envelope}:
+	case queue <- d:
 	case <-in.closed:
 	}
 }
@@ -66,6 +71,8 @@ func (in *inbox) drainAgents(take func(delivery)) {
 }
 
 func (in *inbox) hungUp(peer core.Addr) { in.deliver(peer, nil) }
+
+func (in *inbox) gone(peer core.Addr) { in.put(delivery{from: peer, gone: true}) }
 
 func (in *inbox) wake() {
 	select {
@@ -81,18 +88,20 @@ func (in *inbox) close() { close(in.closed) }
 // one to fill. It returns when ctx ends or the process fails.
 func (w *world) drive(ctx context.Context, process core.Process) error {
 	defer close(w.over)
-	listener, listens := process.(interface{ HungUp(core.Addr) })
+	replica, _ := process.(*servingReplica)
 	deliver := func(d delivery) {
 		switch {
 		case w.hooks.faults().cutsOff(d.from):
 		case d.envelope != nil:
 			process.Deliver(d.from, d.envelope)
-		case listens:
-			listener.HungUp(d.from)
+		case replica == nil:
+		case d.gone:
+			replica.Gone(d.from)
+		default:
+			replica.HungUp(d.from)
 		}
 	}
 	run := func(task func()) { task() }
-	replica, _ := process.(*servingReplica)
 	pulses := newStandIn(w.pulse)
 	defer pulses.end()
 	timer := time.NewTimer(0)

@@ -114,7 +114,7 @@ func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk b
 		return false, fmt.Errorf("cannot open %s: %w", d.home.Data(), err)
 	}
 	d.life.Store(&life{w, r})
-	err = w.drive(ctx, &servingReplica{Replica: r, api: api, monitor: d.monitor})
+	err = w.drive(ctx, &servingReplica{Replica: r, api: api, monitor: d.monitor, mono: w.Mono})
 	return true, errors.Join(err, r.Close())
 }
 
@@ -152,10 +152,31 @@ type servingReplica struct {
 	api     *gateway.Gateway
 	monitor *monitor
 	calls   []*core.Call
+	mono    func() core.Time
+	// led is when it last knew of a leader.
+	led core.Time
+}
+
+// electionPatience is how long calls wait for the end of an election. They then learn its result at once, where asking
+// each replica in turn would find it later, and at a high rate would keep the replicas from electing.
+const electionPatience = 300 * time.Millisecond
+
+// holdsCalls returns when to look again, if they must wait.
+func (s *servingReplica) holdsCalls() (until core.Time, holds bool) {
+	if s.Leader() != 0 {
+		s.led = s.mono()
+		return core.Never, false
+	} else if until = s.led.Add(electionPatience); s.led != 0 && s.mono() < until {
+		return until, true
+	}
+	return core.Never, false
 }
 
 func (s *servingReplica) Advance() (core.Time, error) {
-	s.calls = s.api.Take(s.calls[:0])
+	until, holds := s.holdsCalls()
+	if s.calls = s.calls[:0]; !holds {
+		s.calls = s.api.Take(s.calls)
+	}
 	for _, call := range s.calls {
 		s.Serve(call)
 	}
@@ -167,7 +188,10 @@ func (s *servingReplica) Advance() (core.Time, error) {
 		s.api.SetInformed(true)
 	}
 	s.monitor.answer(s.Replica, err)
-	return due, err
+	if holds && s.Leader() != 0 {
+		until = s.mono()
+	}
+	return min(due, until), err
 }
 
 // A failedReplica hears nothing, and refuses every call with the cause.

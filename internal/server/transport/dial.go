@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"syscall"
 	"time"
 
 	"tutti/internal/contract/endpoint"
@@ -30,6 +31,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// refusedPause follows a failed handshake, which seldom mends by itself.
 	refusedPause = 4 * redialEvery
+	// After knockPatience the followers would give up on a leader anyway.
+	knockPatience = 250 * time.Millisecond
 )
 
 // welcome is the byte with which a replica accepts a peer. TLS 1.3 alone does
@@ -81,6 +84,20 @@ func (t *Transport) keepDialling(l *link) {
 		case <-t.ctx.Done():
 		case <-time.After(pause):
 		}
+	}
+}
+
+// knock tells a process that has ended from a connection that has broken, in one round trip. A dying listener, or a proxy in front of a dead
+// one, may take the call and then drop it. A live one waits for a word, and a machine that is cut off says nothing.
+func (t *Transport) knock(l *link) {
+	conn, err := (&net.Dialer{Timeout: knockPatience}).DialContext(t.ctx, "tcp", t.awaitAddress(l))
+	if err == nil {
+		_ = conn.SetReadDeadline(time.Now().Add(knockPatience)) // It fails only once reading does.
+		_, err = conn.Read(make([]byte, 1))
+		conn.Close()
+	}
+	if (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)) && l.current() == nil {
+		t.Gone(l.peer)
 	}
 }
 

@@ -143,6 +143,9 @@ func (t *Transport) serve(l *link, c *connection) {
 	c.end(t.read(l, c))
 	if l.detach(c) && t.ctx.Err() == nil && !c.visit {
 		t.HungUp(l.peer)
+		if t.Gone != nil && t.self.Agent == 0 && l.peer.Peer == t.self.Peer {
+			go t.knock(l)
+		}
 		t.Log.Warn("disconnected", "peer", t.name(l), "error", context.Cause(c.ctx))
 	}
 }

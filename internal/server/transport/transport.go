@@ -45,6 +45,8 @@ type Config struct {
 	// HungUp follows a peer's last Deliver when its connection ends, unless another
 	// has replaced it or the transport is closing.
 	HungUp func(peer core.Addr)
+	// Gone, if it is set, follows HungUp for a replica of this replica's group, if nothing listens at its address any more.
+	Gone func(peer core.Addr)
 	// Learned is called, on any goroutine, when Credential.Revoked has grown.
 	Learned func()
 	// KeptAddresses is where an agent's relays and arbiters listened when it last knew. KeepAddresses,

@@ -32,6 +32,8 @@ type election struct {
 	// failures counts campaigns that passed the pre-vote and then timed out.
 	failures   int
 	lastLeader uint64
+	// awaitsDisk is set while a campaign waits for a write to end.
+	awaitsDisk bool
 	// campaigned is when the last campaign began.
 	campaigned core.Time
 	// expected is when the leader's next message is due, if that is known. If the leader
@@ -67,6 +69,30 @@ func (n *Node) Suspect(replica int) {
 	}
 }
 
+// Gone gives up on a replica, if it is the leader, since nothing listens at its address any more. The next in turn campaigns at once.
+// That unseats nobody by itself: a pre-vote needs a majority that have each lost the leader too.
+func (n *Node) Gone(replica int) {
+	if e := &n.election; n.raft != nil && n.leadership == nil && e.patience > 0 && e.lastLeader == uint64(replica) {
+		n.loseLeader()
+		e.due = n.now().Add(time.Duration(n.place()) * stagger)
+		n.reconsider()
+	}
+}
+
+// A canvass is a pre-vote that came while this replica still had faith in its leader.
+type canvass struct {
+	message *raftpb.Message
+	came    core.Time
+}
+
+// reconsider takes a pre-vote again that came only just before this replica's own news of the leader. Its sender would not repeat it for a ballot.
+func (n *Node) reconsider() {
+	early := n.early
+	if n.early = (canvass{}); early.message != nil && n.now().Sub(early.came) < crossing {
+		n.receive(early.message, &wire.ReplicaMessage{})
+	}
+}
+
 // second frees this replica to vote for one that has given up on the leader, if it has
 // suspects it itself. Often only one follower learns of a closed connection.
 func (n *Node) second() {
@@ -88,12 +114,16 @@ func (n *Node) outranks(m *raftpb.Message) bool {
 func (n *Node) overtake(m *raftpb.Message) {
 	theirs := &wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if m.GetType() == raftpb.MsgPreVote && n.Leader() == 0 && n.election.campaigned == 0 && !n.disk.full && before(theirs, n.store.Last()) {
-		n.election.due = n.now()
+		if n.election.due = n.now(); n.election.patience == 1 {
+			n.election.patience = 0
+		}
 	}
 }
 
 // giveWay lets a replica that has been granted a pre-vote ask for the real one.
-func (n *Node) giveWay() { n.election.due = max(n.election.due, n.now().Add(crossing)) }
+func (n *Node) giveWay() {
+	n.election.due, n.election.awaitsDisk = max(n.election.due, n.now().Add(crossing)), false
+}
 
 // loseLeader frees this replica to vote, and has it campaign in its turn.
 func (n *Node) loseLeader() {
@@ -106,7 +136,7 @@ func (n *Node) loseLeader() {
 func (n *Node) awaitResult() {
 	// Replicas that disagree about the last leader can share a turn, and split the
 	// vote. Next time they go by number, and after that by chance too.
-	n.election.lastLeader = 0
+	n.election.lastLeader, n.election.awaitsDisk = 0, false
 	backoff := min(ballot<<min(n.election.failures, mostDoublings), n.longestBallot()) - ballot
 	wait := ballot + backoff + n.upTo(backoff) + 2*n.disk.cost + n.turn()
 	if due := n.now().Add(wait); n.election.patience == 0 || due > n.election.due {
@@ -125,20 +155,24 @@ func (n *Node) longestBallot() time.Duration {
 	return longest
 }
 
-// turn returns how long this replica lets others campaign first. The last
-// leader goes last, but for a replica whose disk is full.
-func (n *Node) turn() time.Duration {
-	if len(n.peers) == 0 {
-		return 0
-	}
+// place returns how many others campaign before this replica. The last leader goes last, but for a replica whose disk is full.
+func (n *Node) place() uint64 {
 	size := uint64(n.config.Replicas)
 	place := (n.id + size - n.election.lastLeader - 1) % size
 	if n.disk.full {
 		place += size
 	}
+	return place
+}
+
+// turn returns how long this replica lets them.
+func (n *Node) turn() time.Duration {
+	if len(n.peers) == 0 {
+		return 0
+	}
 	// The pause lets the others' timers run out too, or they would not vote.
 	pause := stagger/8 + n.upTo(stagger/8)
-	return time.Duration(place)*stagger + pause
+	return time.Duration(n.place())*stagger + pause
 }
 
 func (n *Node) upTo(most time.Duration) time.Duration {
@@ -148,7 +182,7 @@ func (n *Node) upTo(most time.Duration) time.Duration {
 func (n *Node) elect() {
 	e := &n.election
 	switch {
-	case n.now() < e.due:
+	case n.now() < e.due && (!e.awaitsDisk || n.disk.writing):
 	case e.patience > 1:
 		// If this replica has woken late, the leader may have stalled with it.
 		n.lapses.note(n.now(), n.now().Sub(e.due))
@@ -157,12 +191,12 @@ func (n *Node) elect() {
 	case e.patience == 1:
 		n.loseLeader()
 	case n.disk.writing || n.store.Empty() || n.abstains() || before(n.store.Last(), n.least()) || n.store.Members() != n.store.CommittedMembers():
-		e.due = n.now().Add(stagger / 8)
+		e.due, e.awaitsDisk = n.now().Add(stagger/8), n.disk.writing
 	default:
 		if n.raft.BasicStatus().RaftState == raft.StateCandidate {
 			e.failures++
 		}
 		n.store.Fail(n.raft.Campaign())
-		e.campaigned, e.due = n.now(), n.now().Add(ballot+n.turn())
+		e.campaigned, e.due, e.awaitsDisk = n.now(), n.now().Add(ballot+n.turn()), false
 	}
 }

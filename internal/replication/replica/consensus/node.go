@@ -59,6 +59,7 @@ type Node struct {
 	// digests are those of the data that it started with, if that was uncompared.
 	digests  []uint64
 	election election
+	early    canvass
 	// delays has how late a leader's messages of any kind have been.
 	lapses, delays lapses
 	disk           disk
@@ -212,6 +213,9 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if n.abstains() || n.outranks(m) {
 			return
+		}
+		if m.GetType() == raftpb.MsgPreVote && n.election.patience > 1 {
+			n.early = canvass{m, n.now()}
 		}
 		n.second()
 		n.overtake(m)
