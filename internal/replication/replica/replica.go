@@ -101,6 +101,12 @@ func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != ni
 // started, and has its vote. Until then, the group may have one copy fewer than it should.
 func (r *Replica) Recovered() bool { return r.node.Recovered() && r.node.Voting() }
 
+// Ready reports whether it has recovered, and has loaded enough to lead at once. Until then, no other replica should be stopped.
+func (r *Replica) Ready() bool {
+	h := cmp.Or(r.host, r.standby)
+	return r.Recovered() && (h != nil && h.caughtUp || r.outdated || r.node.Superseded())
+}
+
 // Empty reports whether this replica has no data at all, as after a lost disk.
 func (r *Replica) Empty() bool { return r.store.Empty() }
 

@@ -18,6 +18,8 @@ type standby struct {
 	applied []appliedBatch
 	// followed and rest are nil until they begin.
 	followed, rest *loading
+	// caughtUp is set once the followed tables have been up to date.
+	caughtUp bool
 }
 
 type appliedBatch struct {
@@ -53,6 +55,7 @@ func (h *host) follow() bool {
 			h.applied[0], h.applied = appliedBatch{}, h.applied[1:]
 		}
 	}
+	h.caughtUp = h.caughtUp || len(h.applied) == 0
 	return len(h.applied) == 0
 }
 

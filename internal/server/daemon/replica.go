@@ -182,7 +182,7 @@ func (s *servingReplica) Advance() (core.Time, error) {
 	}
 	clear(s.calls)
 	due, err := s.Replica.Advance()
-	s.api.SetState(s.Leader(), s.Recovered())
+	s.api.SetState(s.Leader(), s.Ready())
 	if !s.Empty() {
 		// It was filled by a peer, whose connection opened with the revocations, or it was there before any.
 		s.api.SetInformed(true)
