@@ -149,6 +149,8 @@ type SchedulerEnv interface {
 	// LastHeard is the latest time at which a session showed the peer to be alive, with
 	// nothing more to say. It is zero if this leader has had none with it.
 	LastHeard(peer Peer) Time
+	// SaveTime is how long one of the site's schedulers, which may be this one, expects its next change to take to be saved.
+	SaveTime(group int) time.Duration
 	// HandOver has another replica take the lead, if one can. It is for a scheduler that lacks
 	// something which that replica may have.
 	HandOver(reason string)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -208,6 +209,9 @@ func (e *Env) SteadySince() core.Time { return e.Steady }
 
 // LastHeard implements core.SchedulerEnv.
 func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }
+
+// SaveTime implements core.SchedulerEnv.
+func (e *Env) SaveTime(int) time.Duration { return 0 }
 
 // HandOver implements core.SchedulerEnv.
 func (e *Env) HandOver(string) { e.HandOvers++ }

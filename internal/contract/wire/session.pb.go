@@ -57,6 +57,8 @@ type Segment struct {
 	Owed uint64 `protobuf:"varint,40,opt,name=owed,proto3" json:"owed,omitempty"`
 	// Behind is for how long a scheduler has been holding back what it has to say, until that is saved.
 	Behind int64 `protobuf:"varint,41,opt,name=behind,proto3" json:"behind,omitempty"`
+	// SaveTime is how long a scheduler expects its next change to take to be saved.
+	SaveTime int64 `protobuf:"varint,16,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
 	// Numbered is a job number that the sender has reached. Only the parent gives it.
 	Numbered uint64 `protobuf:"varint,42,opt,name=numbered,proto3" json:"numbered,omitempty"`
 	// Confirmed says that a majority has lately confirmed the sender as its leader, so its echo renews an agent's short fences.
@@ -207,6 +209,13 @@ func (x *Segment) GetBehind() int64 {
 	return 0
 }
 
+func (x *Segment) GetSaveTime() int64 {
+	if x != nil {
+		return x.SaveTime
+	}
+	return 0
+}
+
 func (x *Segment) GetNumbered() uint64 {
 	if x != nil {
 		return x.Numbered
@@ -226,7 +235,7 @@ var File_tutti_wire_session_proto protoreflect.FileDescriptor
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xac\x03\n" +
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xc9\x03\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -244,7 +253,8 @@ const file_tutti_wire_session_proto_rawDesc = "" +
 	"\x04more\x18\r \x01(\bR\x04more\x12\x12\n" +
 	"\x04wall\x18\x0e \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04owed\x18( \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18) \x01(\x03R\x06behind\x12\x1a\n" +
+	"\x06behind\x18) \x01(\x03R\x06behind\x12\x1b\n" +
+	"\tsave_time\x18\x10 \x01(\x03R\bsaveTime\x12\x1a\n" +
 	"\bnumbered\x18* \x01(\x04R\bnumbered\x12\x1c\n" +
 	"\tconfirmed\x18\x0f \x01(\bR\tconfirmedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 

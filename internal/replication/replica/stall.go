@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -22,6 +23,8 @@ type commits struct {
 	// pending has those that have not committed, oldest first.
 	pending []proposal
 	stalled bool
+	// took has the times of the last few, latest first.
+	took [3]time.Duration
 }
 
 type proposal struct {
@@ -36,6 +39,17 @@ func (h *host) proposeBatch(batch *rows.ReplicaBatch) uint64 {
 	return index
 }
 
+// SaveTime implements core.SchedulerEnv.
+func (h *host) SaveTime(group int) time.Duration {
+	switch {
+	case group == h.replica.config.Addr.Group:
+		return max(slices.Max(h.commits.took[:]), h.replica.node.SaveTime())
+	case h.sessions == nil || core.Remote(group):
+		return 0
+	}
+	return h.sessions.Session(core.Peer{Group: group}).SaveTime()
+}
+
 // watchCommits is called in every batch, and so at least once in each of Raft's beats. The
 // sends of the batches that have committed must have been released.
 func (h *host) watchCommits() {
@@ -43,6 +57,7 @@ func (h *host) watchCommits() {
 	now, stalled := r.config.World.Mono(), c.stalled
 	for ; len(c.pending) > 0 && c.pending[0].index <= r.store.Applied(); c.pending = c.pending[1:] {
 		stalled = stalled && now.Sub(c.pending[0].at) >= overdue
+		c.took = [...]time.Duration{now.Sub(c.pending[0].at), c.took[0], c.took[1]}
 		h.sessions.SetConfirmed(c.pending[0].at)
 	}
 	heldSince := core.Never
@@ -53,6 +68,7 @@ func (h *host) watchCommits() {
 		h.proposeBatch(&rows.ReplicaBatch{})
 	}
 	h.sessions.SetHeld(heldSince)
+	h.sessions.SetSaveTime(h.SaveTime(r.config.Addr.Group))
 	if stalled == c.stalled {
 		return
 	}

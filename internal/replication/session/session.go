@@ -32,6 +32,7 @@ type Session struct {
 	// confirmed is set once the peer is known to have opened the session too.
 	confirmed bool
 	numbered  uint64
+	saveTime  time.Duration
 	// proof is when the latest segment that the peer has echoed was sent.
 	proof core.Time
 	// upToDate is the latest proof that came with no earlier message missing.
@@ -68,11 +69,19 @@ func (s *Session) Numbered() (uint64, bool) {
 	return s.numbered, s.confirmed
 }
 
+// SaveTime returns what the peer last gave to SetSaveTime, or zero if the session is nil.
+func (s *Session) SaveTime() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return s.saveTime
+}
+
 func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	l := s.link
 	s.confirmed, s.numbered = s.confirmed || segment.Open, max(s.numbered, segment.Numbered)
 	if sent := core.Time(segment.Sent); sent >= s.echo {
-		s.echo, s.heardAt = sent, now
+		s.echo, s.heardAt, s.saveTime = sent, now, time.Duration(segment.SaveTime)
 	}
 	if echo := core.Time(segment.Echo); echo > s.proof {
 		sample := max(now.Sub(echo)-time.Duration(segment.Held), 0)
@@ -176,7 +185,7 @@ func (s *Session) send(segment *wire.Segment, now core.Time) {
 	if t := s.link.table; s.link.addr.Agent == 0 {
 		segment.Behind = int64(now - min(now, t.heldSince))
 		if s.link.addr.Partner() == 0 {
-			segment.Numbered = t.config.Numbered
+			segment.Numbered, segment.SaveTime = t.config.Numbered, int64(t.saveTime)
 		}
 	} else {
 		segment.Confirmed = t.confirmed()

@@ -70,6 +70,7 @@ type Table struct {
 	hushedUntil core.Time
 	// heldSince is when the oldest batch that has yet to commit was made, or core.Never.
 	heldSince core.Time
+	saveTime  time.Duration
 	// confirmedUntil is a leader's. Echoed is the latest of an agent's own times that a confirmed leader has echoed.
 	confirmedUntil, echoed core.Time
 }
@@ -191,6 +192,9 @@ func (t *Table) Expire() {
 
 // SetHeld says since when a leader has had something to send that is not yet saved, or core.Never.
 func (t *Table) SetHeld(since core.Time) { t.heldSince = since }
+
+// SetSaveTime says how long a leader expects its next change to take to be saved.
+func (t *Table) SetSaveTime(d time.Duration) { t.saveTime = d }
 
 // SetConfirmed says when a leader proposed a write that has since committed. No other had been elected by then.
 func (t *Table) SetConfirmed(proposed core.Time) {

@@ -45,6 +45,10 @@ func (n *negotiator) stepCommitted(w *workflow) {
 	}
 	n.dropRound(w)
 	if w.every((*part).ready) && n.inStep(w) && !n.epilogsMayRun(w.id) {
+		if n.goesTooLate(w) {
+			n.wakeAt(w, n.env.Now().Add(leasePeriod))
+			return
+		}
 		n.bounds.Started(w.id, w.start())
 		n.attempts.openGate(w)
 	}
@@ -112,6 +116,9 @@ func (n *negotiator) troubleBeforeGo(w *workflow) string {
 	}
 	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return !pt.ready() }); i >= 0 {
 		return w.parts[i].name() + " was not ready in time"
+	}
+	if save, slowest := n.saveTime(w); save > noticeableSave {
+		return slowest + " was too slow to save the order to start"
 	}
 	return "the parent scheduler was not serving at the start time"
 }

@@ -46,3 +46,34 @@ func (p *Parent) laggard(id uint64) *link {
 	}
 	return nil
 }
+
+// Saves that take under noticeableSave have no bearing on a start.
+const noticeableSave = core.StartDeadline / 16
+
+// saveTime returns how long a go would take to be saved by the parent and then by w's slowest cluster, and which of those takes longer.
+func (g *registry) saveTime(w *workflow) (both time.Duration, slowest string) {
+	own, longest, slowest := g.env.SaveTime(core.ParentGroup), time.Duration(0), "the parent scheduler"
+	for _, pt := range w.parts {
+		if save := g.env.SaveTime(pt.link.cluster.Group); save > longest {
+			if longest = save; save > own {
+				slowest = "cluster " + pt.link.cluster.Name
+			}
+		}
+	}
+	return own + longest, slowest
+}
+
+// goesTooLate reports whether a go might reach some of w's agents after their windows have closed, while others would start.
+func (g *registry) goesTooLate(w *workflow) bool {
+	save, _ := g.saveTime(w)
+	return save > noticeableSave && g.env.Now().Add(save+noticeableSave) >= w.start().Add(core.StartDeadline)
+}
+
+// leadForSaves returns how far ahead w's start must be on slow disks. The order to arm, the word that it is ready and the go
+// each wait for a save. More than core.ArmAhead would not help, since nothing is armed sooner.
+func (g *registry) leadForSaves(w *workflow) time.Duration {
+	if save, _ := g.saveTime(w); 4*save > core.StartDeadline/2 {
+		return core.ArmAhead
+	}
+	return 0
+}

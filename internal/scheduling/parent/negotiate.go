@@ -132,9 +132,9 @@ func (n *negotiator) weighQuotes(w *workflow, r *round) (gaveWay bool) {
 		}
 		return false
 	}
-	first := now
+	first := now.Add(n.leadForSaves(w))
 	if w.swaps(r) {
-		first = now.Add(swapAhead)
+		first = max(first, now.Add(swapAhead))
 	}
 	o := r.outlook(first)
 	if why := r.missesBooking(o); why != "" && w.applying() {

@@ -142,6 +142,9 @@ func (n *Node) writeTime() time.Duration {
 	return n.disk.took
 }
 
+// SaveTime returns how long this replica's disk may need for a change, which can come just after a write has begun.
+func (n *Node) SaveTime() time.Duration { return 2 * n.writeTime() }
+
 // hungWrite is how long a write takes on a disk that counts as hung. A group still works with writes of a few seconds.
 const hungWrite = 10 * time.Second
 
