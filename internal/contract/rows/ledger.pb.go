@@ -74,7 +74,9 @@ type Baseline struct {
 	Home    []uint64               `protobuf:"fixed64,3,rep,packed,name=home,proto3" json:"home,omitempty"`
 	Far     []uint64               `protobuf:"fixed64,4,rep,packed,name=far,proto3" json:"far,omitempty"`
 	// Group is the id of the job, or of its array.
-	Group         uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
+	// Latest is the last change of any file in far, by that folder's clock.
+	Latest        int64 `protobuf:"varint,6,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Baseline) GetFar() []uint64 {
 func (x *Baseline) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
+	}
+	return 0
+}
+
+func (x *Baseline) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
 	}
 	return 0
 }
@@ -286,13 +295,14 @@ const file_tutti_rows_ledger_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\bR\x06result\x12\x18\n" +
 	"\aarrived\x18\t \x01(\bR\aarrived\x12\x16\n" +
 	"\x06beside\x18\n" +
-	" \x01(\bR\x06beside\"r\n" +
+	" \x01(\bR\x06beside\"\x8a\x01\n" +
 	"\bBaseline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x12\n" +
 	"\x04home\x18\x03 \x03(\x06R\x04home\x12\x10\n" +
 	"\x03far\x18\x04 \x03(\x06R\x03far\x12\x14\n" +
-	"\x05group\x18\x05 \x01(\x04R\x05groupB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06latest\x18\x06 \x01(\x03R\x06latestB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_ledger_proto_rawDescOnce sync.Once

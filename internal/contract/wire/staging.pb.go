@@ -116,7 +116,9 @@ type CopyOrder struct {
 	// Unrun has jobs that have finished with no results to bring from the far end. Their baselines there are removed.
 	Unrun []uint64 `protobuf:"varint,18,rep,packed,name=unrun,proto3" json:"unrun,omitempty"`
 	// Submitted is when the job was. It stands in for a baseline that has been lost.
-	Submitted     int64 `protobuf:"varint,19,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	Submitted int64 `protobuf:"varint,19,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// Stopped has jobs that can write no more at the far end, and may have left files there.
+	Stopped       []uint64 `protobuf:"varint,20,rep,packed,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *CopyOrder) GetSubmitted() int64 {
 	return 0
 }
 
+func (x *CopyOrder) GetStopped() []uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
 // CopyReport answers a CopyOrder.
 type CopyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -311,7 +320,9 @@ type CopyReport struct {
 	// Folder is the real name of the one that inputs have gone to.
 	Folder string `protobuf:"bytes,14,opt,name=folder,proto3" json:"folder,omitempty"`
 	// Others has the jobs with open baselines in the piece's folder, if the verdict rests on any.
-	Others        []uint64 `protobuf:"varint,15,rep,packed,name=others,proto3" json:"others,omitempty"`
+	Others []uint64 `protobuf:"varint,15,rep,packed,name=others,proto3" json:"others,omitempty"`
+	// Writers has the jobs that may be writing in the piece's folder, as far as its ledger knows.
+	Writers       []uint64 `protobuf:"varint,16,rep,packed,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +455,13 @@ func (x *CopyReport) GetOthers() []uint64 {
 	return nil
 }
 
+func (x *CopyReport) GetWriters() []uint64 {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 // CopyFrame is what the two ends say to each other. An empty one shows that its sender is alive.
 type CopyFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +477,7 @@ type CopyFrame struct {
 	Places *CopyFrame_Places `protobuf:"bytes,9,opt,name=places,proto3" json:"places,omitempty"`
 	Probe  *CopyFrame_Probe  `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	Roll   *CopyFrame_Roll   `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
-	// Seen comes before listed. It has the home's part of the job's rows.Baseline.
+	// Seen comes before listed. It has the home's part of the job's rows.Baseline, and a digest of each result that is surely whole.
 	Seen          []uint64 `protobuf:"fixed64,12,rep,packed,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1084,7 +1102,7 @@ var File_tutti_wire_staging_proto protoreflect.FileDescriptor
 const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/staging.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xcb\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xe5\x03\n" +
 	"\tCopyOrder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1105,7 +1123,8 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05fetch\x18\x10 \x01(\bR\x05fetch\x12\x14\n" +
 	"\x05moves\x18\x11 \x01(\rR\x05moves\x12\x14\n" +
 	"\x05unrun\x18\x12 \x03(\x04R\x05unrun\x12\x1c\n" +
-	"\tsubmitted\x18\x13 \x01(\x03R\tsubmitted\"\xdc\x02\n" +
+	"\tsubmitted\x18\x13 \x01(\x03R\tsubmitted\x12\x18\n" +
+	"\astopped\x18\x14 \x03(\x04R\astopped\"\xf6\x02\n" +
 	"\n" +
 	"CopyReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
@@ -1122,7 +1141,8 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x03far\x18\f \x01(\bR\x03far\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x12\x16\n" +
 	"\x06folder\x18\x0e \x01(\tR\x06folder\x12\x16\n" +
-	"\x06others\x18\x0f \x03(\x04R\x06othersJ\x04\b\x06\x10\a\"\xf1\n" +
+	"\x06others\x18\x0f \x03(\x04R\x06others\x12\x18\n" +
+	"\awriters\x18\x10 \x03(\x04R\awritersJ\x04\b\x06\x10\a\"\xf1\n" +
 	"\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +

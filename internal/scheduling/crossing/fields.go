@@ -34,7 +34,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Go":           `job:job attempt revision meeting key:stays`,
 	"tutti.wire.Meeting":      `leads rendezvous ports sites groups:stays`,
 	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail identities:stays cluster:stays agent:stays abroad:stays partner:stays`,
-	"tutti.wire.CopyOrder":    `token id sends results owner script paths earlier stop job array outputs fetch moves unrun submitted:stays home:stays limit:stays partner:stays`,
+	"tutti.wire.CopyOrder":    `token id sends results owner script paths earlier stop job array outputs fetch moves unrun stopped submitted:stays home:stays limit:stays partner:stays`,
 	"tutti.wire.Hail":         `job word from to again`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
 	"tutti.wire.SignalPart":   `job:job attempt signals of_pieces`,
@@ -54,7 +54,7 @@ var fields = map[protoreflect.FullName]string{
 	// News.
 	"tutti.wire.ToParent":   `inventory quote nudge held report survey traits estimates copied job_news:stays lacks:stays epilog_debts:stays`,
 	"tutti.wire.Inventory":  `reports fenced answers:stays restored_alone:stays marks:stays`,
-	"tutti.wire.CopyReport": `token finished trouble bytes:stays done:stays connected:stays changed:stays note:stays missing:stays steps:stays far:stays local:stays folder:stays others:stays`,
+	"tutti.wire.CopyReport": `token finished trouble bytes:stays done:stays connected:stays changed:stays note:stays missing:stays steps:stays far:stays local:stays folder:stays others:stays writers:stays`,
 	"tutti.wire.Traits":     `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
 		growth least hope overhead:span clear_by:time`,

@@ -9,6 +9,7 @@
 package transfers
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ const (
 	// It moves after firstMove of that, and then after twice as long each time. It makes mostLocalMoves for machines' own troubles.
 	firstMove      = time.Minute
 	mostLocalMoves = 3
-	mostUnrun      = 4096
+	mostEnded      = 4096
 	// rateMemory is about how far back a rate looks.
 	rateMemory = 5 * time.Second
 )
@@ -59,6 +60,8 @@ type Transfer struct {
 	Changed func()
 	// Unrun, if it is set, reports whether a job has finished with no results to bring from the far cluster.
 	Unrun func(job uint64) bool
+	// Stopped, if it is set, reports whether a job may have run there, and will neither write nor copy again by itself.
+	Stopped func(job uint64) bool
 
 	// Report is the latest, or nil. Rate is in bytes a second.
 	Report *wire.CopyReport
@@ -70,7 +73,8 @@ type Transfer struct {
 	added time.Duration
 	// The rest is set once it runs.
 	token                      string
-	unrun                      []uint64
+	unrun, stopped             []uint64
+	note                       string
 	earlier                    []string
 	began, progressed, movedAt core.Time
 	moves                      uint32
@@ -162,7 +166,7 @@ func (q *Queue) order(t *Transfer, stop bool) error {
 	}
 	far := proto.CloneOf(home)
 	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
-	far.Sends, far.Script, far.Earlier, far.Unrun = t.Results, t.Far.Script, t.earlier, t.unrun
+	far.Sends, far.Script, far.Earlier, far.Unrun, far.Stopped = t.Results, t.Far.Script, t.earlier, t.unrun, t.stopped
 	home.Submitted = int64(t.Submitted)
 	sent, err := q.send(t.Far.Cluster, far)
 	if sent || stop { // An end that waits for the other keeps calling the schedulers.
@@ -185,7 +189,8 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 		q.move(t)
 		q.keepGoing(t)
 		return
-	case report.Finished && t.findUnrun(report.Others):
+	case report.Finished && t.findEnded(report):
+		t.note = cmp.Or(t.note, report.Note) // The next try finds those files moved.
 		q.drawToken(t)
 		q.keepGoing(t)
 		return
@@ -209,18 +214,25 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 	t.Changed()
 }
 
-// findUnrun reports whether the far end has held back for jobs that it need not have, and is yet to be told so.
-func (t *Transfer) findUnrun(others []uint64) bool {
-	known := len(t.unrun)
-	for _, job := range others[:min(len(others), mostUnrun)] {
-		if t.Unrun != nil && len(t.unrun) < mostUnrun && !slices.Contains(t.unrun, job) && t.Unrun(job) {
-			t.unrun = append(t.unrun, job)
+// findEnded reports whether the far end has allowed for jobs that it need not have, and is yet to be told so.
+func (t *Transfer) findEnded(report *wire.CopyReport) bool {
+	known := len(t.unrun) + len(t.stopped)
+	t.unrun = addEnded(addEnded(t.unrun, report.Others, t.Unrun), report.Writers, t.Unrun)
+	t.stopped = addEnded(t.stopped, report.Writers, t.Stopped)
+	return len(t.unrun)+len(t.stopped) > known
+}
+
+func addEnded(known, jobs []uint64, ended func(uint64) bool) []uint64 {
+	for _, job := range jobs[:min(len(jobs), mostEnded)] {
+		if ended != nil && len(known) < mostEnded && ended(job) && !slices.Contains(known, job) {
+			known = append(known, job)
 		}
 	}
-	return len(t.unrun) > known
+	return known
 }
 
 func (q *Queue) finish(t *Transfer, report *wire.CopyReport) {
+	report.Note = cmp.Or(t.note, report.Note)
 	if t.Report, t.Rate = report, 0; report.Trouble == "" && !t.Results {
 		q.remember(t)
 	}

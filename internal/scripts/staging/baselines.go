@@ -16,28 +16,30 @@ import (
 )
 
 // A job's baseline is open until its results have come home. It is kept a little longer, since a new leader repeats a copy.
-const openFolder, closedFolder, closedFor = "open", "closed", time.Hour
+// Meanwhile it is in stoppedFolder once its job is known to write no more.
+const openFolder, stoppedFolder, closedFolder, closedFor = "open", "stopped", "closed", time.Hour
 
 // A survey at home reads up to mostSummed bytes. An order names up to mostOthers jobs.
-const mostSummed, mostSeen, mostOthers = 64 << 20, 3 * MostEntries, 4096
+const mostSummed, mostSeen, mostOthers = 64 << 20, 4 * MostEntries, 4096
 
 // surveyed is in every baseline that has not been lost.
 var surveyed = digestOf("")
 
 // survey returns this end's part of the baseline. What it cannot list will count as changed.
 // A file has two digests, of which the second outlasts a chmod. At home that covers its bytes, so only some have one.
-func (t *try) survey() []uint64 {
-	list, trees, _ := t.list(t.Order.Outputs, nil, func(error) {})
+// Latest is the last change of any.
+func (t *try) survey(outputs []string) (seen []uint64, latest int64) {
+	list, trees, _ := t.list(outputs, nil, func(error) {})
 	defer closeTrees(trees)
 	seen, summed := []uint64{surveyed}, int64(0)
-	for _, named := range t.Order.Outputs {
+	for _, named := range outputs {
 		if link, target := t.digestsOfLink(named); link != 0 {
 			seen = append(seen, link, target)
 		}
 	}
 	for _, e := range list.entries[:min(len(list.entries), MostEntries)] {
 		in := trees[e.Path]
-		if modeOf(e).IsDir() {
+		if latest = max(latest, e.Changed); modeOf(e).IsDir() {
 			continue
 		} else if seen = append(seen, untouched(in.path(e), e)); !t.Order.Home {
 			seen = append(seen, unwritten(in.path(e), e, ""))
@@ -47,7 +49,8 @@ func (t *try) survey() []uint64 {
 			}
 		}
 	}
-	return seen
+	slices.Sort(seen)
+	return seen, latest
 }
 
 func untouched(name string, e *wire.CopyFrame_Entry) uint64 {
@@ -92,17 +95,20 @@ func (l *ledger) baselineName() string {
 	return fmt.Sprintf("%d-%d-%016x", l.Order.Partner, l.Order.Job, digestOf(strings.Join(outputs, "\x00"), int64(l.home)))
 }
 
-func (l *ledger) openBaseline(home, far []uint64) error {
+func (r *receiver) openBaseline() error {
+	l := r.ledger
 	if len(l.Order.Outputs) == 0 {
 		return nil
 	}
-	slices.Sort(far)
-	return l.excuse(l.save(path.Join(openFolder, l.baselineName()), &rows.Baseline{Job: l.Order.Job, Group: l.group(), Outputs: l.Order.Outputs, Home: home, Far: far}))
+	r.findWriters()
+	b := &rows.Baseline{Job: l.Order.Job, Group: l.group(), Outputs: l.Order.Outputs, Home: r.list.seen}
+	b.Far, b.Latest = r.survey(b.Outputs)
+	return l.excuse(l.save(path.Join(openFolder, l.baselineName()), b))
 }
 
 // baseline is empty if it has been lost.
 func (l *ledger) baseline() *rows.Baseline {
-	for _, folder := range []string{openFolder, closedFolder} {
+	for _, folder := range []string{openFolder, stoppedFolder, closedFolder} {
 		if b := (&rows.Baseline{}); l.load(path.Join(folder, l.baselineName()), b) == nil {
 			return b
 		}
@@ -114,7 +120,9 @@ func (l *ledger) closeBaseline() {
 	_ = l.inFolder(func(root *os.Root) error { // There may be none.
 		closed := l.name(closedFolder, l.baselineName())
 		_ = root.Mkdir(l.name(closedFolder), 0o777)
-		_ = root.Rename(l.name(openFolder, l.baselineName()), closed)
+		for _, folder := range []string{stoppedFolder, openFolder} {
+			_ = root.Rename(l.name(folder, l.baselineName()), closed)
+		}
 		return root.Chtimes(closed, time.Time{}, time.Now())
 	})
 }
@@ -127,10 +135,33 @@ func (l *ledger) dropBaselines(root *os.Root) {
 	}
 }
 
+// othersIn returns the paths of other jobs' baselines in some folders.
+func (l *ledger) othersIn(folders ...string) (names []string) {
+	for _, folder := range folders {
+		for _, name := range l.files(folder) {
+			if l.jobOf(name) != l.Order.Job {
+				names = append(names, path.Join(folder, name))
+			}
+		}
+	}
+	slices.Reverse(names) // The latest is the likeliest to have written a file.
+	return names
+}
+
+// jobsOf returns the ids of those baselines' jobs that are from the same site.
+func (l *ledger) jobsOf(names []string) (jobs []uint64) {
+	for _, name := range names {
+		if job := l.jobOf(name); job != 0 && len(jobs) < mostOthers {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
 // jobOf returns the id in a baseline's name, or zero if that is another site's.
 func (l *ledger) jobOf(name string) (job uint64) {
 	var partner int32
-	if _, err := fmt.Sscanf(name, "%d-%d-", &partner, &job); err != nil || partner != l.Order.Partner {
+	if _, err := fmt.Sscanf(path.Base(name), "%d-%d-", &partner, &job); err != nil || partner != l.Order.Partner {
 		return 0
 	}
 	return job
@@ -141,9 +172,9 @@ func (l *ledger) dropUnrun() {
 		return
 	}
 	_ = l.inFolder(func(root *os.Root) error {
-		for _, name := range l.files(openFolder) {
+		for _, name := range l.othersIn(openFolder, stoppedFolder) {
 			if slices.Contains(l.Order.Unrun, l.jobOf(name)) {
-				_ = root.Remove(l.name(openFolder, name)) // Another may have.
+				_ = root.Remove(l.name(name)) // Another may have.
 			}
 		}
 		return nil
@@ -158,20 +189,15 @@ func (l *ledger) findOpen(fits func(*rows.Baseline) bool) (*rows.Baseline, []uin
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.baselines == nil {
-		l.baselines, l.unread = []*rows.Baseline{}, slices.DeleteFunc(l.files(openFolder), func(name string) bool { return l.jobOf(name) == l.Order.Job })
-		slices.Reverse(l.unread) // The latest is the likeliest to have written it.
-		for _, name := range l.unread {
-			if job := l.jobOf(name); job != 0 && len(l.others) < mostOthers {
-				l.others = append(l.others, job)
-			}
-		}
+		l.baselines, l.unread = []*rows.Baseline{}, l.othersIn(openFolder, stoppedFolder)
+		l.others = l.jobsOf(l.unread)
 	}
 	if i := slices.IndexFunc(l.baselines, fits); i >= 0 {
 		return l.baselines[i], l.others
 	}
 	for len(l.unread) > 0 {
 		b, next := &rows.Baseline{}, l.unread[0]
-		if l.unread = l.unread[1:]; l.load(path.Join(openFolder, next), b) == nil {
+		if l.unread = l.unread[1:]; l.load(next, b) == nil {
 			b.Home, b.Far = nil, nil
 			if l.baselines = append(l.baselines, b); fits(b) {
 				return b, l.others
@@ -190,7 +216,9 @@ func (t *try) heldBy(fits func(*rows.Baseline) bool) *rows.Baseline {
 
 // awaitedBy returns the open baseline of another job that has a file among its results, or nil.
 func (t *try) awaitedBy(name string) *rows.Baseline {
-	return t.heldBy(func(b *rows.Baseline) bool {
-		return slices.ContainsFunc(b.Outputs, func(output string) bool { return jobspec.Overlap(output, name) })
-	})
+	return t.heldBy(func(b *rows.Baseline) bool { return covers(b, name) })
+}
+
+func covers(b *rows.Baseline, name string) bool {
+	return slices.ContainsFunc(b.Outputs, func(output string) bool { return jobspec.Overlap(output, name) })
 }

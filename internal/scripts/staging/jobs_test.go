@@ -24,6 +24,8 @@ type job struct {
 	home, dir string
 	in, out   []string
 	fetches   bool
+	// unrun and stopped are what the parent would say of other jobs.
+	unrun, stopped []uint64
 }
 
 // rig returns the ends of the copy of its inputs, or of its results.
@@ -32,6 +34,9 @@ func (j *job) rig(results bool) *rig {
 		order := &wire.CopyOrder{Token: "secret", Id: 2 * j.id, Job: j.id, Array: j.array, Home: home, Sends: home != results, Paths: j.in, Outputs: j.out}
 		if results {
 			order.Id, order.Results, order.Fetch, order.Paths, order.Outputs = order.Id+1, true, j.fetches, j.out, nil
+		}
+		if !home {
+			order.Unrun, order.Stopped = j.unrun, j.stopped
 		}
 		return End{Order: order, Dir: dir, Umask: 0o022, Progress: func(*wire.CopyReport) {}}
 	}

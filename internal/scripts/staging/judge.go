@@ -28,6 +28,8 @@ const (
 	aside
 	// displace gives a result the name, and another to the file that had it.
 	displace
+	// shelve gives a result the name, and keeps the file that had it until the result is known to be whole.
+	shelve
 	// refuse fails the inputs.
 	refuse
 )
@@ -43,7 +45,7 @@ func yields(result, found *wire.CopyFrame_Entry) bool {
 // prepare judges a file whose blocks have all come, and has it wait for the roll.
 func (r *receiver) prepare(f *incoming) {
 	err := r.judge(f)
-	if err == nil && (f.action == put || f.action == beside || f.action == aside || f.action == displace) {
+	if err == nil && f.action != keep && f.action != leave && f.action != refuse {
 		if err = f.seal(r.Umask); f.same && !errors.Is(err, errChanged) && err != nil {
 			f.action, err = keep, nil // Its bytes are right.
 		}
@@ -96,7 +98,7 @@ func (r *receiver) judge(f *incoming) error {
 	case !f.same:
 	case f.action == beside, f.action == displace:
 		f.action = keep
-	case f.action == aside && f.entry.Size > 0:
+	case f.action == shelve, f.action == aside && f.entry.Size > 0:
 		f.action = put
 	case f.action == aside, f.action == refuse:
 		f.action = leave
@@ -122,6 +124,9 @@ func (r *receiver) judgeResult(f *incoming, sum func() string) {
 		f.found.Size <= mostSummed && has(seen, unwritten(name, f.found, sum()))
 	switch {
 	case unchanged && origin == wire.CopyFrame_ORIGIN_UNSPECIFIED, (origin != wire.CopyFrame_ORIGIN_TOUCHED || f.same) && crossed():
+		if origin == wire.CopyFrame_ORIGIN_UNSPECIFIED && !has(seen, surelyWhole(name, f.entry)) {
+			f.action = shelve
+		}
 	case unchanged, crossed():
 		f.action = displace
 	default:

@@ -50,8 +50,10 @@ type ledger struct {
 	others []uint64
 }
 
+var ledgerName = fmt.Sprint(ledgerPrefix, os.Getuid())
+
 func (l *ledger) name(within ...string) string {
-	return path.Join(append([]string{fmt.Sprint(ledgerPrefix, os.Getuid())}, within...)...)
+	return path.Join(append([]string{ledgerName}, within...)...)
 }
 
 // group is what an array's tasks have in common.
@@ -127,7 +129,6 @@ func (l *ledger) read() {
 	defer l.mu.Unlock()
 	if l.pages == nil {
 		l.pages, l.versions = map[string]bool{}, map[string][]*version{}
-		l.dropUnrun()
 	}
 	for again := true; again; {
 		again = false

@@ -55,6 +55,9 @@ func (r *receiver) nameAll() error {
 
 // name does what judge has decided.
 func (r *receiver) name(f *incoming) (err error) {
+	if f.action == shelve && r.extends(f) {
+		f.action = put
+	}
 	switch name := f.to.name(f.entry); f.action {
 	case refuse:
 		return f.refusal
@@ -67,7 +70,7 @@ func (r *receiver) name(f *incoming) (err error) {
 			r.troubles.add(fmt.Sprintf("%.200q has changed at home since the job's inputs were copied, so the job's own is beside it as %.200q",
 				f.to.path(f.entry), path.Base(otherName(name, f.sum[:]))), false)
 		}
-	case aside, displace:
+	case aside, displace, shelve:
 		if err = r.moveAside(f); err == nil {
 			err = f.rename(name, nil)
 		}
@@ -139,17 +142,20 @@ func (f *incoming) swap(name string, judged *wire.CopyFrame_Entry) error {
 	return nil
 }
 
-// moveAside gives another name to the file that is in the way. At home that is beside it. In the piece's folder it is
+// moveAside gives another name to the file that is in the way. At home that is beside it, or on its folder's shelf. In the piece's folder it is
 // in the ledger's, where no script takes it for an input.
 func (r *receiver) moveAside(f *incoming) error {
 	name, mark := f.to.name(f.entry), hashOf(f.found.Changed, fmt.Append(nil, f.found.Inode))
 	var err error
 	var note string
-	if r.Order.Results {
+	switch f.action {
+	case shelve: // Only what stays there is worth a note.
+		err = f.to.move(name, f.found, f.to.root, otherName(path.Join(shelfIn(path.Dir(name)), path.Base(name)), mark[:]))
+	case displace:
 		kept := otherName(name, mark[:])
 		err = f.to.move(name, f.found, f.to.root, kept)
 		note = fmt.Sprintf("the run may not have written %.200q, so the one that was at home is beside it as %.200q", f.to.path(f.entry), path.Base(kept))
-	} else {
+	default:
 		kept := otherName(r.ledger.name("kept", f.to.path(f.entry)), mark[:])
 		err = r.ledger.inFolder(func(root *os.Root) error { return f.to.move(name, f.found, root, kept) })
 		note = fmt.Sprintf("%.200q had changed in the piece's working folder, and has been moved to %.300q there", f.to.path(f.entry), kept)
@@ -158,8 +164,9 @@ func (r *receiver) moveAside(f *incoming) error {
 		return errTaken
 	} else if err != nil {
 		return fmt.Errorf("the file of that name must be kept, and cannot be moved aside (%s)", bare(err).Error())
+	} else if note != "" {
+		r.troubles.note(note)
 	}
-	r.troubles.note(note)
 	return nil
 }
 

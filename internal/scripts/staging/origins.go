@@ -2,24 +2,33 @@ package staging
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
 // sortResults gives each listed result its origin, and drops those that home is not to get even if it lacks them.
-// It returns the home's part of the baseline.
+// It returns the home's part of the baseline, and a digest of each result that is surely whole.
 func (s *sender) sortResults() []uint64 {
 	s.ledger.read() // This follows the listing, so it knows of every input in that.
 	baseline, dropped := s.ledger.baseline(), make([]bool, len(s.list.entries))
+	writers, whole := s.readWriters(), make([]uint64, len(s.list.entries))
 	var hashing errgroup.Group
 	hashing.SetLimit(hashers)
 	for i, e := range s.list.entries {
 		if !modeOf(e).IsDir() {
 			hashing.Go(func() error {
-				dropped[i] = !s.sortResult(e, baseline)
+				listed, result := s.sortResult(e, baseline)
+				if name := s.trees[e.Path].path(e); result && !writers.mayBeWriting(name, e) {
+					whole[i] = surelyWhole(name, e)
+				}
+				dropped[i] = !listed
 				return nil
 			})
 		}
@@ -32,11 +41,11 @@ func (s *sender) sortResults() []uint64 {
 		}
 	}
 	s.list.entries = kept
-	return baseline.Home
+	return append(baseline.Home, slices.DeleteFunc(whole, func(digest uint64) bool { return digest == 0 })...)
 }
 
-// sortResult reports whether an entry is to be listed.
-func (s *sender) sortResult(e *wire.CopyFrame_Entry, baseline *rows.Baseline) bool {
+// sortResult reports whether an entry is to be listed, and whether it is some run's result, as opposed to an input or a stray file.
+func (s *sender) sortResult(e *wire.CopyFrame_Entry, baseline *rows.Baseline) (listed, result bool) {
 	from := s.trees[e.Path]
 	name := from.path(e)
 	earlier, elsewhere := has(baseline.Far, unwritten(name, e, "")), false
@@ -62,15 +71,24 @@ func (s *sender) sortResult(e *wire.CopyFrame_Entry, baseline *rows.Baseline) bo
 	switch {
 	case same == nil && !earlier, same != nil && same.Result && !earlier && (same.Beside || s.Order.Fetch):
 	case own && !s.Order.Fetch && (!same.Result || earlier):
-		return false // It is the job's own input, or an earlier task's result.
+		return false, same.Result // It is the job's own input, or an earlier task's result.
 	case earlier && !own && !has(baseline.Far, untouched(name, e)):
-		e.Origin = wire.CopyFrame_ORIGIN_TOUCHED
+		if !from.madeAfter(e, baseline.Latest) {
+			e.Origin = wire.CopyFrame_ORIGIN_TOUCHED
+		}
 	case same == nil && !elsewhere && !s.leavesToAnother(name):
 		e.Origin = wire.CopyFrame_ORIGIN_EARLIER
 	default:
 		e.Origin, e.Crossed = wire.CopyFrame_ORIGIN_COPIED, nil
 	}
-	return true
+	return true, e.Origin == wire.CopyFrame_ORIGIN_UNSPECIFIED || same.GetResult()
+}
+
+// madeAfter reports whether an entry's inode is known to be younger than some time. That tells a cp -p or a tar from a chmod.
+func (t *tree) madeAfter(e *wire.CopyFrame_Entry, when int64) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, filepath.Join(t.root.Name(), t.name(e)), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &stat)
+	return err == nil && when != 0 && stat.Mask&unix.STATX_BTIME != 0 && time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano() > when
 }
 
 // leavesToAnother reports whether another job is to bring a file that this one's run has not written last.

@@ -39,6 +39,8 @@ func (t *try) comparePlaces() error {
 	}
 	if !t.Order.Home {
 		t.ledger = &ledger{End: t.End, home: frame.Places.Home}
+		t.markStopped()
+		t.ledger.dropUnrun()
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,12 @@ type world struct {
 	last   int
 	// seenIn has the versions that each folder has had.
 	seenIn map[string]map[int]bool
+	// unfinished has the run that wrote each version, until that has brought its results.
+	unfinished map[int]*run
+	// owed has, by name, the versions at home that only unfinished ones have replaced.
+	owed map[string][]int
+	// unrun and stopped have the jobs that have ended.
+	unrun, stopped []uint64
 }
 
 type run struct {
@@ -43,7 +50,7 @@ func TestNoVersionIsLost(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 66)), seenIn: map[string]map[int]bool{}}
+			w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 66)), seenIn: map[string]map[int]bool{}, unfinished: map[int]*run{}, owed: map[string][]int{}}
 			w.home, w.submit = newJobs(t)
 			for _, name := range []string{"state/0", "state/1", "state/2", "results/0"} {
 				w.write(w.home, name)
@@ -88,6 +95,11 @@ func (w *world) step() {
 
 func (w *world) end(r *run) {
 	w.runs = slices.DeleteFunc(w.runs, func(other *run) bool { return other == r })
+	if r.started {
+		w.stopped = append(w.stopped, r.id)
+	} else {
+		w.unrun = append(w.unrun, r.id)
+	}
 }
 
 func (w *world) advance(r *run, toEnd bool) {
@@ -105,8 +117,10 @@ func (w *world) advance(r *run, toEnd bool) {
 	case !toEnd && !r.away:
 		name := w.pick(r.out...) + w.pick("/0", "/1", "/2")
 		r.wrote[name] = w.write(r.dir, name)
+		w.unfinished[w.last] = r
 	default:
 		w.fillOpen(r)
+		maps.DeleteFunc(w.unfinished, func(_ int, writer *run) bool { return writer == r })
 		if report := w.copy(r, true); report.Trouble == "" || report.Missing {
 			w.checkHome(r)
 		}
@@ -154,6 +168,9 @@ func (w *world) look(dir string) map[string]int {
 // copy tries until it has a verdict. Tries are cut, other runs write during them, and a new leader may repeat the last.
 func (w *world) copy(r *run, results bool) (report *wire.CopyReport) {
 	for tries := 0; !report.GetFinished() || report.Changed != "" && tries < 6 || w.IntN(8) == 0; tries++ {
+		if r.unrun, r.stopped = nil, nil; w.IntN(3) > 0 {
+			r.unrun, r.stopped = w.unrun, w.stopped
+		}
 		home, far, try := w.look(w.home), w.look(r.dir), r.rig(results)
 		if !results {
 			r.atHome = home
@@ -190,9 +207,27 @@ func (w *world) checkCopy(r *run, home, far map[string]int) {
 			w.Fatalf("at home, version %d of %s has been replaced, and job %d never saw it", old, name, r.id)
 		}
 	}
+	w.checkShelves(home, homeNow)
 	for name, old := range far {
 		if old != 0 && !w.seenIn[w.home][old] && !slices.Contains(slices.Collect(maps.Values(farNow)), old) {
 			w.Fatalf("version %d of %s was only in %s, and has been destroyed", old, name, r.dir)
+		}
+	}
+}
+
+// checkShelves takes what home had before a try, and has now.
+func (w *world) checkShelves(before, now map[string]int) {
+	kept := slices.Concat(shelved(w.T, w.home), slices.Collect(maps.Values(textsIn(w.T, w.home))))
+	for name, version := range now {
+		if w.unfinished[version] == nil {
+			delete(w.owed, name)
+		} else if old := before[name]; old != version && old != 0 && w.unfinished[old] == nil {
+			w.owed[name] = append(w.owed[name], old)
+		}
+		for _, old := range w.owed[name] {
+			if !slices.Contains(kept, fmt.Sprint(old)) {
+				w.Fatalf("version %d of %s has been destroyed for version %d, which job %d may never finish", old, name, version, w.unfinished[version].id)
+			}
 		}
 	}
 }
@@ -209,11 +244,18 @@ func (w *world) checkHome(r *run) {
 // runAlone shows that the rules are not kept by refusing everything.
 func (w *world) runAlone() {
 	for _, dir := range []string{"x", "new", "y", "home"} {
-		r := &run{job: w.submit(dir, "", "results state").starts(), wrote: map[string]int{}}
+		r := &run{job: w.submit(dir, "", "results state"), wrote: map[string]int{}}
+		r.unrun, r.stopped = w.unrun, w.stopped
+		r.starts()
 		for _, name := range []string{"state/0", "state/1", "state/2", "results/0", "results/1", "results/2"} {
 			r.wrote[name] = w.write(r.dir, name)
 		}
 		r.completes()
 		w.checkHome(r)
+		for _, kept := range shelvedNames(w.T, w.home) {
+			if !strings.HasPrefix(filepath.Base(kept), "own") {
+				w.Fatalf("%s is still kept after a whole result has come", kept)
+			}
+		}
 	}
 }

@@ -135,6 +135,7 @@ func (r *receiver) fetch() error {
 	if err := r.tellArrivals(); err != nil {
 		return err
 	}
+	r.clearShelves()
 	report := r.progress()
 	if report.Finished = true; !r.Order.Results && utf8.ValidString(r.Dir) {
 		report.Folder = r.Dir

@@ -81,7 +81,7 @@ func (r *receiver) tellArrivals() error {
 	answer, err := r.roll(&wire.CopyFrame_Roll{Arrived: true, Last: true, Complete: !r.incomplete.Load()}, all)
 	r.troubles.merge(answer.GetTroubles())
 	if err == nil && !r.Order.Results && r.ledger != nil && r.troubles.fill(&wire.CopyReport{}).Trouble == "" {
-		err = r.ledger.openBaseline(r.list.seen, r.survey())
+		err = r.openBaseline()
 	}
 	return err
 }

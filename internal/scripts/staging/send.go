@@ -38,7 +38,7 @@ func (t *try) send() (err error) {
 	s := &sender{try: t}
 	var seen []uint64
 	if !t.Order.Results && !t.oneFolder {
-		seen = t.survey() // This comes first, so that it has nothing newer than the inputs.
+		seen, _ = t.survey(t.Order.Outputs) // This comes first, so that it has nothing newer than the inputs.
 	}
 	s.list, s.trees, err = t.list(t.Order.Paths, t.shared, s.leaveOut)
 	defer closeTrees(s.trees)

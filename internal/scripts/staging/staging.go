@@ -13,7 +13,8 @@
 //  5. No entry gets its name unless the sender has confirmed, after that, that it is still the listed version.
 //  6. A file is replaced only if its bytes have crossed before, or it is at home and as the job's baseline has it. See judge.go.
 //  7. Nothing is written to a named path that both ends share.
-//  8. Whatever is left out is a trouble, unless it has been removed, or another job is still writing it.
+//  8. What a result replaces is kept for as long as that result may be another job's unfinished file. See writers.go.
+//  9. Whatever is left out is a trouble, unless it has been removed, or another job is still writing it.
 package staging
 
 import (
@@ -173,7 +174,8 @@ func (t *try) verdict() verdict {
 	_, broken := errors.AsType[brokenError](cause)
 	if report.Connected = false; !broken {
 		report.Finished, report.Trouble = true, strings.ToValidUTF8(cause.Error(), "?")
-		report.Others = t.troubles.fill(&wire.CopyReport{}).Others
+		sofar := t.troubles.fill(&wire.CopyReport{})
+		report.Others, report.Writers = sofar.Others, sofar.Writers
 		_, report.Local = errors.AsType[localError](cause)
 		report.Missing = t.Order.Results && t.Order.Sends && errors.Is(cause, fs.ErrNotExist)
 	}

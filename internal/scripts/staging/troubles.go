@@ -25,6 +25,8 @@ type troubles struct {
 	notes     int
 	// others has the jobs on whose open baselines something may rest.
 	others []uint64
+	// writers has those that may be writing in the piece's folder.
+	writers []uint64
 }
 
 // fail ends a try at inputs. The results that there are must come home all the same.
@@ -78,7 +80,7 @@ func (all *troubles) merge(other *wire.CopyReport) {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.changed = cmp.Or(all.changed, other.GetChanged())
+	all.changed, all.writers = cmp.Or(all.changed, other.GetChanged()), append(all.writers, other.GetWriters()...)
 }
 
 func (all *troubles) fill(report *wire.CopyReport) *wire.CopyReport {
@@ -86,6 +88,7 @@ func (all *troubles) fill(report *wire.CopyReport) *wire.CopyReport {
 	defer all.mu.Unlock()
 	report.Trouble, report.Missing = firstOf(all.first, all.count), all.missing
 	report.Changed, report.Note, report.Others = firstOf(all.changed, 1), firstOf(all.firstNote, all.notes), all.others
+	report.Writers = all.writers
 	return report
 }
 
