@@ -3038,7 +3038,9 @@ type FileIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// Born is in nanoseconds since 1970, or zero if the file system does not say.
-	Born          int64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	Born int64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	// Shared is set only for a script's folder, unless that is known to be on its machine's own disk.
+	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3085,6 +3087,13 @@ func (x *FileIdentity) GetBorn() int64 {
 		return x.Born
 	}
 	return 0
+}
+
+func (x *FileIdentity) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 // Event is one entry of a job's history.
@@ -8638,10 +8647,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04idle\x18\xe0+ \x01(\x01R\x04idle\x12-\n" +
 	"\x05files\x18\xe0D \x03(\v2\x16.tutti.v1.FileIdentityR\x05files\x12\x19\n" +
 	"\acluster\x18\xe1D \x01(\tR\aclusterB\x0f\n" +
-	"\r_node_seconds\"8\n" +
+	"\r_node_seconds\"P\n" +
 	"\fFileIdentity\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x03R\x04born\"\x87\x02\n" +
+	"\x04born\x18\x02 \x01(\x03R\x04born\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\x87\x02\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +

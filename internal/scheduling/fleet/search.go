@@ -11,7 +11,7 @@ import (
 
 // Before a lost script's job runs again, there is a search for its receipt. It begins once the script has stopped, and has three results:
 //  1. A machine finds the receipt.
-//  2. There is none: a machine has read the script's folder, or all that can be asked have said that they lack that folder.
+//  2. There is none: a machine has read the script's folder, or that is on its machine's own disk, and all that can be asked lack it.
 //  3. Nobody can tell, for mostLookPatience. The job is then held. If the script's machine is silent, the search goes on.
 const (
 	// lookers are asked at first, and two more for each that lacks the folder, up to mostLookers.
@@ -100,8 +100,10 @@ func (f *Fleet) reviewSearch(s *share) {
 	}
 	q, now := s.search, f.env.Now()
 	maps.DeleteFunc(q.asked, func(p *peer, session core.Time) bool { return p.state != present || p.welcomedAt != session })
-	if q.turn = 0; !f.widenSearch(s, 1) && len(q.failed) > 0 {
-		clear(q.failed)
+	if q.turn = 0; !f.widenSearch(s, 1) && (len(q.failed) > 0 || q.timedOut) {
+		if clear(q.failed); q.timedOut && s.run.row.Folder.GetShared() {
+			clear(q.lacking) // A mount may have come back.
+		}
 		q.turn = 0
 		f.widenSearch(s, mostLookers)
 	}
@@ -148,7 +150,7 @@ func (f *Fleet) ruledOut(s *share) bool {
 	switch {
 	case q.none:
 		return s.run.row.Folder != nil || len(q.asked) == 0 || now.Sub(q.began) >= lookPatience
-	case len(q.asked)+len(q.failed) > 0 || len(q.lacking) == 0:
+	case len(q.asked)+len(q.failed) > 0 || len(q.lacking) == 0 || s.run.row.Folder.GetShared():
 		return false
 	}
 	// After an outage, the machines that have the folder may not be the first to return.
