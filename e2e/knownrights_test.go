@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,32 +10,6 @@ import (
 
 	"tutti/internal/contract/knownbug"
 )
-
-func TestKnownAnyUserCanReadWhatAFailedPrologPrinted(t *testing.T) {
-	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"prolog": "echo the-secret; exit 1"})
-	s.submit(s.spec(1, time.Minute, "true"))
-	s.eventually("a drain", func() bool { return len(s.drainsOfAsh()) > 0 })
-	out := must(s.visitor("nodes", "--credential", must(s.IssueUser("stranger", false))(t)).Output())(t)
-	var wrong error
-	if strings.Contains(string(out), "the-secret") {
-		wrong = errors.New("a stranger has read it")
-	}
-	knownbug.Expect(t, "Q41-1", wrong)
-}
-
-func TestKnownAnyUserCanHaveTheSiteMailAStranger(t *testing.T) {
-	dir := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(dir, "notify"), []byte(noticeProgram), 0o700))
-	s := newSiteFrom(t, smallSite+fmt.Sprintf("[notices]\nprogram = %q\n", filepath.Join(dir, "notify")))
-	s.work = dir
-	spec := simulated(1, 0, "ash")
-	spec.Notify, spec.NotifyTo = []string{"end"}, "stranger@example.org"
-	var wrong error
-	if _, err := s.as("ann").Submit(s.ctx, spec); err == nil && strings.Contains(s.read("notices"), spec.NotifyTo) {
-		wrong = errors.New("the program was given that address")
-	}
-	knownbug.Expect(t, "Q41-2", wrong)
-}
 
 func TestKnownAPartnerThatDialsInLosesAParentThatHasGrown(t *testing.T) {
 	home, s := newOperatedSite(t, withReplicas(1))

@@ -24,7 +24,7 @@ while [ -e stalled ]; do sleep 0.1; done
 func TestNoticesAreDeliveredThoughALeaderDies(t *testing.T) {
 	dir := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, "notify"), []byte(noticeProgram), 0o700))
-	s := newSiteFrom(t, smallSite+fmt.Sprintf("[notices]\nprogram = %q\nlimit = '1h'\n", filepath.Join(dir, "notify")))
+	s := newSiteFrom(t, smallSite+fmt.Sprintf("[notices]\nprogram = %q\nlimit = '1h'\nrecipients = ['*@example.org', 'bob']\n", filepath.Join(dir, "notify")))
 	s.work = dir
 	// sent waits until a job has had so many notices, and returns them without its id.
 	sent := func(id uint64, count int) (notices []string) {

@@ -48,8 +48,3 @@ func readPrograms(t tomlfile.Table) Programs {
 	}
 	return programs
 }
-
-func readNotices(t tomlfile.Table) Program {
-	t.Allow("program", "limit")
-	return Program{readPath(t, "program"), readSpan(t, "limit", time.Minute, time.Second, time.Hour)}
-}

@@ -23,8 +23,7 @@ type Site struct {
 	// Parent holds the parent's replicas.
 	Parent   []Replica
 	Clusters []*Cluster
-	// Notices delivers those that jobs ask for. Each scheduler's leader runs it.
-	Notices Program
+	Notices  Notices
 	// Facilities are only for a simulation.
 	Facilities []*Facility
 	// ShortIDs has job ids count from 1000, as in the simulator, which makes them easier to type. It is off because

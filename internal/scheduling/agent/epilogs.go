@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A node owes an epilog from when it is first prepared or used for a job. That may undo what the job's other nodes
@@ -164,7 +165,7 @@ func (a *Agent) endEpilog(nodes []*node, trouble string) {
 	}
 	if trouble != "" {
 		a.blame(indices(nodes), EpilogFailed, trouble)
-		a.refuseOn(nodes, EpilogFailed+trouble)
+		a.refuseOn(nodes, EpilogFailed+jobspec.SeeTheLog)
 	}
 	a.resume(nodes, idle)
 }

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A node's steps around a job. It may leave for tidying from any, and a share that takes it changes none until it has run.
@@ -155,7 +156,7 @@ func (a *Agent) endProlog(nodes []*node, trouble string) {
 		for _, n := range nodes {
 			n.order = nil
 		}
-		a.refuseOn(nodes, PrologFailed+trouble)
+		a.refuseOn(nodes, PrologFailed+jobspec.SeeTheLog)
 	}
 	a.resume(nodes, prepared)
 }

@@ -47,6 +47,11 @@ func (c *Child) serveNodes(call *core.Call) error {
 		response := describeNodes(cluster, states, windows, now)
 		response.Starting, response.RemovedUnheard, response.RemovedDrains = hostlist.Compress(starting), hostlist.Compress(unheard), kept
 		response.MovedFrom = movedFrom(whole, cluster)
+		for _, set := range slices.Concat(response.Sets, kept) {
+			if !call.Admin { // A program's output may be about another user's job.
+				set.Reason = jobspec.WithoutProgramsWords(set.Reason)
+			}
+		}
 		return response
 	})
 	return nil

@@ -45,8 +45,8 @@ type Berth struct {
 	rounds uint32
 	// quickest is how soon the first prolog that this leader saw ended, or zero.
 	quickest time.Duration
-	// lastWords are those of its latest prolog to count against its owner.
-	lastWords string
+	// failedOn names the node of its latest prolog to count against its owner.
+	failedOn string
 	// whyHeld is set once its job's stage-in has lost nodes too often.
 	whyHeld string
 	// left has the nodes that have left it.

@@ -33,16 +33,15 @@ func manyOf(all int) int { return max(16, all/10) }
 
 // tallyFailures comes before takeOut, while the nodes are still in their berths. It returns those that are to be let off.
 func (f *Fleet) tallyFailures(nodes []int32, reason string) (innocent []int32) {
-	words, ofProlog := strings.CutPrefix(reason, jobspec.PrologFailed)
 	for _, n := range nodes {
 		var t *tally
 		switch node := &f.pool.nodes[n]; {
-		case ofProlog:
+		case strings.HasPrefix(reason, jobspec.PrologFailed):
 			if slice, _ := f.cluster.SliceOf(int(n)); slice > 0 && node.berth != nil {
 				f.avoid(misfire{node.berth.run.Job, &f.agents[f.agentOf(n)-1]}) // The machine's other slices are likely to fail too.
 			}
 			if t = f.tallyFailure(wire.Chore_KIND_PROLOG, n); t != nil && node.berth != nil {
-				node.berth.lastWords = words
+				node.berth.failedOn = f.cluster.Nodes[n].Name
 			}
 		case strings.HasPrefix(reason, agent.EpilogFailed):
 			if t = f.tallyFailure(wire.Chore_KIND_EPILOG, n); t != nil && f.isEnoughToBlame(t, 0, len(f.cluster.Nodes)) {
@@ -122,7 +121,7 @@ func (f *Fleet) Culprit(b *Berth, piece *tuttiv1.Piece, want int32) (why string)
 	if b.whyHeld != "" {
 		return b.whyHeld
 	}
-	if b.lastWords == "" || b.quickest != 0 {
+	if b.failedOn == "" || b.quickest != 0 {
 		return ""
 	}
 	t, suited := f.tallyOf(f.talliesOf(wire.Chore_KIND_PROLOG), b.task.User), 0
@@ -133,5 +132,5 @@ func (f *Fleet) Culprit(b *Berth, piece *tuttiv1.Piece, want int32) (why string)
 		return ""
 	}
 	f.letOff(t.blame())
-	return jobspec.PrologsFailed + "every node that it was given, and many have failed for its owner: " + b.lastWords
+	return jobspec.PrologsFailed + "every node that it was given, and many have failed for its owner: " + jobspec.SeeTheLog + " on " + b.failedOn
 }

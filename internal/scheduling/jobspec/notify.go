@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
 	"tutti/internal/text/suggest"
 )
 
@@ -23,6 +24,16 @@ const (
 
 // NoNotices is the warning for a job that asks for notices on a site that cannot send them.
 const NoNotices = "no notice will be sent, since the site file names no program to deliver them"
+
+// WarnOfNotices says what keeps a job's notices from going where it has asked, or returns nothing.
+func WarnOfNotices(notices site.Notices, owner, asked string) string {
+	if !notices.Set() {
+		return NoNotices
+	} else if _, refused := notices.Address(owner, asked); refused != nil {
+		return fmt.Sprintf("notices for %s will go to %s, since the site file's recipients do not include that address", refused[0], owner)
+	}
+	return ""
+}
 
 var finalWords = []string{"completed", "failed", "timeout", "cancelled"}
 

@@ -14,6 +14,9 @@ const (
 	FellSilent   = "it fell silent, and "
 )
 
+// SeeTheLog takes the place of such a program's words in what is said of a job, which any user can read.
+const SeeTheLog = "an admin can find its output in the agent's log"
+
 // PrologsFailed begins the reason of a job that is held for the nodes which it has taken out.
 const PrologsFailed = "its prolog failed on "
 

@@ -16,11 +16,12 @@ import (
 func (d *daemon) deliverer(env core.SchedulerEnv) lobby.Deliverer {
 	return func(notice *rows.Notice, done func(failure string)) {
 		var failure string
+		to, _ := d.Site.Notices.Address(notice.Event.User, notice.To)
 		env.Background(func() {
-			failure = watchdog.RunProgram(d.home.Programs(), d.Site.Notices, d.log, noticeVariables(d.Site.Name, notice))
+			failure = watchdog.RunProgram(d.home.Programs(), d.Site.Notices.Program, d.log, noticeVariables(d.Site.Name, to, notice.Event))
 		}, func() {
 			if failure != "" {
-				d.log.Warn("a notice could not be delivered", "job", notice.Event.Id, "event", notice.Event.Event, "to", notice.To,
+				d.log.Warn("a notice could not be delivered", "job", notice.Event.Id, "event", notice.Event.Event, "to", to,
 					"given_up", lobby.IsLastTry(env, notice), "why", failure)
 			}
 			done(failure)
@@ -29,8 +30,7 @@ func (d *daemon) deliverer(env core.SchedulerEnv) lobby.Deliverer {
 }
 
 // noticeVariables escapes all that a user has written, so that none of it can begin a line of a mail.
-func noticeVariables(site string, notice *rows.Notice) []string {
-	e := notice.Event
+func noticeVariables(site, to string, e *tuttiv1.JobEvent) []string {
 	subject := term.Escape(fmt.Sprintf("Job %s %s", jobspec.EventLabel(e), inWords(e)))
 	text := fmt.Sprintf("%s.\n\nSite: %s\nUser: %s\nTime: %s\n", subject, site, term.Escape(e.User), showTime(e.Time))
 	if e.ExitCode != 0 {
@@ -40,7 +40,7 @@ func noticeVariables(site string, notice *rows.Notice) []string {
 		text += fmt.Sprintf("Details: %s\n", term.Escape(e.Reason))
 	}
 	return []string{
-		"TUTTI_TO=" + notice.To, "TUTTI_SUBJECT=" + subject, "TUTTI_TEXT=" + text,
+		"TUTTI_TO=" + to, "TUTTI_SUBJECT=" + subject, "TUTTI_TEXT=" + text,
 		"TUTTI_EVENT=" + e.Event, fmt.Sprint("TUTTI_JOB_ID=", e.Id), "TUTTI_USER=" + e.User,
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -53,11 +54,11 @@ func (s service) Submit(ctx context.Context, r *tuttiv1.SubmitRequest) (*tuttiv1
 	} else if a.given() {
 		return a.build().(*tuttiv1.SubmitResponse), nil
 	}
-	unsent := len(r.GetSpec().GetNotify()) > 0 && !s.site.Notices.Set()
+	notify, to := len(r.GetSpec().GetNotify()) > 0, r.GetSpec().GetNotifyTo()
 	response, err := one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
-	if unsent && response.GetJob() != nil {
+	if notify && response.GetJob() != nil {
 		response = proto.CloneOf(response) // The scheduler may share its summary.
-		response.Job.Warning = jobspec.NoNotices
+		response.Job.Warning = cmp.Or(jobspec.WarnOfNotices(s.site.Notices, response.Job.User, to), response.Job.Warning)
 	}
 	return response, err
 }
