@@ -71,17 +71,31 @@ func transferOf(user string, home transfers.End, option *tuttiv1.Piece, script *
 func (all copies) begin(r *runner, changed func()) {
 	for _, t := range all {
 		t.Changed, t.Unrun = changed, func(job uint64) bool { return r.hasNoResultsOn(t.Far.Cluster, job) }
+		t.Stopped = func(job uint64) bool { return r.hasStoppedOn(t.Far.Cluster, job) }
 		r.staging.queue.Add(t)
 	}
 }
 
+func (r *runner) mayWriteOrCopy(id uint64) bool {
+	return r.live[id] != nil || len(r.dying[id].GetGroups()) > 0 || r.staging.results[id] != nil
+}
+
 // hasNoResultsOn reports whether a workflow is over, and nothing of it can be fetched from a cluster.
 func (r *runner) hasNoResultsOn(cluster string, id uint64) bool {
-	if r.live[id] != nil {
+	if r.mayWriteOrCopy(id) {
 		return false
 	}
 	all, _ := r.resultsOfJob(r.stored(id))
 	return !slices.ContainsFunc(all, func(res result) bool { return res.Far.Cluster == cluster })
+}
+
+// hasStoppedOn reports whether a workflow is over, and may have left files on a cluster. So may one that has expired.
+func (r *runner) hasStoppedOn(cluster string, id uint64) bool {
+	if r.mayWriteOrCopy(id) {
+		return false
+	}
+	job := r.stored(id)
+	return job == nil || slices.ContainsFunc(job.Ran, (*tuttiv1.Ran).GetGuessed) || !r.hasNoResultsOn(cluster, id)
 }
 
 func (all copies) drop(queue *transfers.Queue) {
