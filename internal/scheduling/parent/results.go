@@ -40,8 +40,8 @@ func (res *results) excuse(i int) string {
 	case !t.Report.GetMissing() || !res.withholds():
 	case res.cutShort[i]:
 		return "its cancelled piece on " + t.Far.Cluster + " had not made all its results"
-	case res.row.MayBeHome:
-		return "some results are no longer on " + t.Far.Cluster + ", and may have come home before the restore"
+	case res.row.MayBeHome && t.Report.AtHome:
+		return "some results are no longer on " + t.Far.Cluster + ", and came home before the restore"
 	}
 	return ""
 }
@@ -93,6 +93,7 @@ func (r *runner) awaitResults(w *workflow, job *tuttiv1.Job) {
 	case all == nil && err == nil:
 	case job.Summary.State == tuttiv1.State_STATE_CANCELLED:
 		job.Summary.Staging = &tuttiv1.Staging{Results: true, Trouble: "a cancel does not wait for them"}
+	case w.row.Ticket.GetInputs() != 0 && w.row.Ticket.GetRestored() == 0: // What its folder has may be from a run that a restore has lost, or from anything.
 	default:
 		r.addResults(&rows.ParentResults{Job: w.id, State: job.Summary.State, Reason: job.Summary.Reason, MayBeHome: w.row.Ticket.GetRestored() != 0})
 	}
@@ -122,11 +123,7 @@ func (r *runner) beginResults(res *results) {
 	}
 	all, err := r.resultsOfJob(r.stored(res.row.Job))
 	if err != nil {
-		otherwise := tuttiv1.State_STATE_FAILED
-		if res.row.MayBeHome && errors.Is(err, errPlaceUnknown) { // Its owner has settled it, and nothing can be checked.
-			otherwise = res.row.State
-		}
-		r.settleResults(res, err.Error(), otherwise)
+		r.settleResults(res, err.Error(), tuttiv1.State_STATE_FAILED)
 		return
 	}
 	for i, result := range all {

@@ -40,7 +40,7 @@ func (r *rig) finishCopies(reports map[string]*wire.CopyReport) string {
 	for orders := r.copying(); len(orders) > 0; {
 		for _, dir := range []string{"/a", "/b", "/c"} {
 			if order := orders[dir]; order != nil {
-				report := &wire.CopyReport{Token: order.Token, Finished: true, Trouble: reports[dir].GetTrouble(), Missing: reports[dir].GetMissing()}
+				report := &wire.CopyReport{Token: order.Token, Finished: true, Trouble: reports[dir].GetTrouble(), Missing: reports[dir].GetMissing(), AtHome: reports[dir].GetAtHome()}
 				r.hear(a, &wire.ToParent{Body: &wire.ToParent_Copied{Copied: report}})
 				folders = append(folders, dir)
 			}
@@ -218,8 +218,8 @@ func TestASettlementAfterARestoreStandsThoughTheResultsHaveGone(t *testing.T) {
 	host{r.Parent}.Settle(first, tuttiv1.State_STATE_COMPLETED, "settled")
 	r.open(a)
 	r.until(112)
-	r.wantCopies("/a /b", map[string]*wire.CopyReport{"/b": {Trouble: `"out" does not exist`, Missing: true}})
-	r.wantState(tuttiv1.State_STATE_COMPLETED, "may have come home before the restore")
+	r.wantCopies("/a /b", map[string]*wire.CopyReport{"/b": {Trouble: `"out" does not exist`, Missing: true, AtHome: true}})
+	r.wantState(tuttiv1.State_STATE_COMPLETED, "came home before the restore")
 }
 
 func TestAJobWhoseScriptsCannotBeReadHasNoResultsHome(t *testing.T) {
@@ -270,5 +270,5 @@ func TestNothingIsFetchedFromAnAlternativeOnAGuess(t *testing.T) {
 	host{r.Parent}.Settle(first, tuttiv1.State_STATE_COMPLETED, "settled")
 	r.until(1)
 	r.wantCopies("", nil)
-	r.wantState(tuttiv1.State_STATE_COMPLETED, "it is not known which of its alternatives ran")
+	r.wantState(tuttiv1.State_STATE_FAILED, "it is not known which of its alternatives ran")
 }

@@ -8,9 +8,11 @@ import (
 	"math"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -141,7 +143,19 @@ func (r *receiver) fetch() error {
 		report.Folder = r.Dir
 	}
 	r.troubles.fill(report)
+	report.AtHome = report.Missing && r.hasUnlisted()
 	return verdict{report, true}
+}
+
+// hasUnlisted reports whether this end has each named path that the sender lacks, from a time since the job was submitted.
+func (r *receiver) hasUnlisted() bool {
+	for i, named := range r.Order.Paths {
+		var stat syscall.Stat_t
+		if r.trees[i] == nil && (syscall.Stat(filepath.Join(r.Dir, named), &stat) != nil || !r.shared[i] && stat.Ctim.Nano() < r.Order.Submitted) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *receiver) finishOne() {

@@ -100,3 +100,18 @@ func TestAResultThatIsMadeAfreshWithItsOldTimeReplacesAnother(t *testing.T) {
 	}
 	holds(t, home, "settings", "a")
 }
+
+func TestAMissingResultIsAtHomeOnlyIfItCameSinceTheSubmission(t *testing.T) {
+	home, submit := newJobs(t)
+	j := submit("a", "", "here gone").starts().writes("here", "new")
+	atHome := func(submitted int64) bool {
+		r := j.rig(true)
+		r.to.Order.Submitted = submitted
+		return r.try().AtHome
+	}
+	absent := atHome(1)
+	fill(t, home, "gone", "result")
+	if older, newer := atHome(time.Now().Add(time.Hour).UnixNano()), atHome(1); absent || older || !newer {
+		t.Error(absent, older, newer)
+	}
+}
