@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -187,26 +185,52 @@ func TestAWholeRestoreSetsApartAJobWhoseDependentStartedOnAnotherCluster(t *test
 	s.await(s.restoreAfterADependentHasStarted(sh, next), "word of its end", setApart)
 }
 
-func TestKnownAWholeRestoreForgetsThatADependentWorkflowStarted(t *testing.T) {
+func TestAWholeRestoreSetsApartAJobWhoseDependentWorkflowStarted(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	producer := s.restoreAfterADependentHasStarted(sh, s.spec(1, time.Hour, beginsAndStays, beginsAndStays))
-	s.finish(s.submit(simulated(1, 0, "birch")).Id, tuttiv1.State_STATE_COMPLETED) // Birch has heard all its agents.
-	var wrong error
-	if !setApart(must(s.client.Peek(s.ctx, producer))(t)) {
-		wrong = errors.New("the job that it waited for would be released with the others")
-	}
-	knownbug.Expect(t, "T75-3", wrong)
+	s.await(s.restoreAfterADependentHasStarted(sh, s.spec(1, time.Hour, beginsAndStays, beginsAndStays)), "word of its end", setApart)
 }
 
-func TestKnownAScriptThatExitsWithZeroAtDownIsNotSetApart(t *testing.T) {
+func TestARestoresJobsAreNotReleasedWhileADependentMayYetShowThatOneHadEnded(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	id := s.running(s.spec(1, time.Hour, "trap 'exit 0' TERM; echo yes > began; sleep 600 & wait")).Summary.Id
+	s.backUpOnceAgentsAreKnown(sh)
+	sh.run(0, "drain", "ash[1-4]")
+	producer := s.submit(s.spec(1, time.Minute, "true")).Id
+	next := s.spec(1, time.Hour, "trap 'until [ -e saved ]; do sleep 0.1; done; exit 1' TERM; echo yes > began; sleep 600 & wait")
+	next.Pieces[0].Cluster, next.Grace, next.After = "birch", new(120.0), []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: producer}}
+	s.submit(next)
+	sh.run(0, "backup", "later.zip")
+	sh.run(0, "resume", "ash[1-4]")
 	s.read("began")
-	sh.run(0, "backup", "site.zip")
-	sh.restoreWhole()
-	var wrong error
-	if !setApart(s.await(id, "its requeue", inState(tuttiv1.State_STATE_PENDING))) {
-		wrong = errors.New("it would be released with the others")
+	for name := range s.pids() {
+		s.terminate(name)
 	}
-	knownbug.Expect(t, "T75-5", wrong)
+	sh.run(0, "restore", "later.zip")
+	sh.run(0, "up")
+	if sh.command("release", "--restored", "--timeout", "3s").Run() == nil {
+		t.Error("its dependent is still in its grace, and it has been released")
+	}
+	s.touch("saved")
+	s.await(producer, "word of its end", setApart)
+	sh.run(0, "release", "--restored")
+}
+
+func TestARestoreSetsApartAScriptThatExitedWithZeroAtDown(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	script := func(name string) string { return "trap 'exit 0' TERM; echo yes > " + name + "; sleep 600 & wait" }
+	job := s.running(s.spec(1, time.Hour, script("job"))).Summary.Id
+	workflow := s.running(s.spec(1, time.Hour, script("one"), script("two"))).Summary.Id
+	late := s.spec(1, time.Hour, script("late"))
+	late.Held = true
+	lateID := s.submit(late).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "release", fmt.Sprint(lateID))
+	for _, name := range []string{"job", "one", "two", "late"} {
+		s.read(name)
+	}
+	sh.restoreWhole()
+	for _, id := range []uint64{job, workflow, lateID} {
+		s.await(id, "word of its exit", func(job *tuttiv1.Job) bool { return strings.Contains(fmt.Sprint(job.History), "had exited with 0") })
+	}
+	s.await(job, "its hold", setApart)
+	s.await(workflow, "its hold", setApart)
 }

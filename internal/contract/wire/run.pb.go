@@ -1054,6 +1054,8 @@ type RunStatus struct {
 	Basis Basis `protobuf:"varint,45,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
 	// ExitedWithZero says of a loss that the script did so all the same: by itself, or in the grace of a preemption.
 	ExitedWithZero bool `protobuf:"varint,46,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
+	// ZeroAtDown says that it did so as it was stopped with its site. That counts only after a restore.
+	ZeroAtDown bool `protobuf:"varint,48,opt,name=zero_at_down,json=zeroAtDown,proto3" json:"zero_at_down,omitempty"`
 	// FailedInDoubt says of a loss that the script failed by itself with exit_code, perhaps for a cut or for what befell a node.
 	FailedInDoubt bool `protobuf:"varint,47,opt,name=failed_in_doubt,json=failedInDoubt,proto3" json:"failed_in_doubt,omitempty"`
 	// Waiting says that the piece needs others, and that its script has not been told to begin.
@@ -1382,6 +1384,13 @@ func (x *RunStatus) GetBasis() Basis {
 func (x *RunStatus) GetExitedWithZero() bool {
 	if x != nil {
 		return x.ExitedWithZero
+	}
+	return false
+}
+
+func (x *RunStatus) GetZeroAtDown() bool {
+	if x != nil {
+		return x.ZeroAtDown
 	}
 	return false
 }
@@ -1814,7 +1823,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\x12&\n" +
 	"\x0ffailed_in_doubt\x18\a \x01(\bR\rfailedInDoubt\x12\x12\n" +
-	"\x04late\x18\b \x01(\bR\x04late\"\xc1\f\n" +
+	"\x04late\x18\b \x01(\bR\x04late\"\xe3\f\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1855,7 +1864,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
 	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12'\n" +
 	"\x05basis\x18- \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
-	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12&\n" +
+	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12 \n" +
+	"\fzero_at_down\x180 \x01(\bR\n" +
+	"zeroAtDown\x12&\n" +
 	"\x0ffailed_in_doubt\x18/ \x01(\bR\rfailedInDoubt\x12\x19\n" +
 	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +

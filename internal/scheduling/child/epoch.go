@@ -195,10 +195,10 @@ func (c *Child) archiveLost(old fleet.OldStart) {
 	}
 }
 
-// reportOldPiece tells the parent of a piece that may be done, until that has been acknowledged. It takes any other for stopped.
+// reportOldPiece tells the parent of a piece, until that has been acknowledged. One that was not restored too knows of its start, and takes it for stopped.
 func (c *Child) reportOldPiece(old fleet.OldStart) {
-	if jobspec.MayBeDone(old.Run) && c.state.RestoredAlone {
-		piece := &wire.OldPiece{Job: old.Job, Attempt: old.Label.Attempt, Report: jobspec.OldStartReport(old.Run)}
+	if done := jobspec.MayBeDone(old.Run); done || !c.state.RestoredAlone {
+		piece := &wire.OldPiece{Job: old.Job, Attempt: old.Label.Attempt, Report: jobspec.OldStartReport(old.Run), Stopped: !done}
 		c.state.OldPieces = append(c.state.OldPieces, piece)
 		c.env.Put(CounterKey, c.state)
 		host{c}.Tell(core.ParentGroup, &wire.JobNews{OldPieces: []*wire.OldPiece{piece}})
@@ -230,6 +230,9 @@ func (c *Child) mayUseKey(spec *tuttiv1.JobSpec) error {
 
 // RestoredAlone implements lobby.Host.
 func (c host) RestoredAlone() bool { return c.state.RestoredAlone }
+
+// Searches implements lobby.Host.
+func (c host) Searches() bool { return c.state.Closed }
 
 // Seeks implements lobby.Host.
 func (c host) Seeks(id uint64) bool {

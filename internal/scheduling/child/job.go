@@ -177,7 +177,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	case v.Fate == jobspec.Fails && !row.Restored:
 		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, v.Why)
 	default:
-		if row.Restored && v.Exited != 0 {
+		if row.Restored && (v.Exited != 0 || status.ZeroAtDown && jobspec.MayBeDone(status)) {
 			c.lobby.HearOldStart(j.ID, row.Attempt, jobspec.OldStartReport(status), true)
 		}
 		c.requeue(j, status)

@@ -181,6 +181,7 @@ func (f *Fleet) describeOld(p *peer, label *wire.StartLabel, end *wire.ShareStat
 		Nodes: label.Nodes, Portion: label.Portion, Started: int64(ended) - max(0, end.Ended-end.Started), Ended: int64(ended),
 		Outcome: end.Outcome, ExitCode: end.ExitCode, Wish: end.Wish, Output: end.Output, Error: end.Error,
 		ExitedWithZero: end.Output != "" && jobspec.ZeroInGrace(end), // Only a script has an output file.
+		ZeroAtDown:     end.Output != "" && jobspec.ZeroAtDown(end),
 	}
 	run.NodeSeconds = new(jobspec.Machines(jobspec.CountNodes(run), run) * ranFor(end).Seconds())
 	return run

@@ -52,6 +52,9 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		status := f.revise(r)
 		status.ExitCode, status.HeldUp, status.WholePieces = state.ExitCode, state.HeldUp, state.WholePieces
 	}
+	if script && s.runsScript() && jobspec.ZeroAtDown(state) && !r.Status.ZeroAtDown {
+		f.revise(r).ZeroAtDown = true
+	}
 	if script && len(state.CutFrom) > len(r.Status.CutFrom) {
 		f.revise(r).CutFrom = state.CutFrom
 	}

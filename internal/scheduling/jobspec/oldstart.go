@@ -24,13 +24,20 @@ func CameToItsEnd(run *wire.RunStatus) bool {
 
 // MayBeDone is also true of a run whose script exited with 0 in its grace. That may have finished, or only saved.
 func MayBeDone(run *wire.RunStatus) bool {
-	return CameToItsEnd(run) || ExitedWithZero(run) && run.Wish == wire.Wish_WISH_UNSPECIFIED
+	return CameToItsEnd(run) || (ExitedWithZero(run) || run.GetZeroAtDown()) && run.Wish == wire.Wish_WISH_UNSPECIFIED
 }
 
 // ZeroInGrace reports whether a script that was told to stop for another run exited with 0. It may have finished, or only saved.
 func ZeroInGrace(state *wire.ShareState) bool {
 	told := state.Outcome == wire.Outcome_OUTCOME_PREEMPTED || state.Outcome == wire.Outcome_OUTCOME_REQUEUED && state.Killed
-	return told && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
+	return told && endedWithZero(state)
+}
+
+// ZeroAtDown is ZeroInGrace for a script that was stopped with its site.
+func ZeroAtDown(state *wire.ShareState) bool { return state.Downed && endedWithZero(state) }
+
+func endedWithZero(state *wire.ShareState) bool {
+	return state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
 }
 
 // CountNodes counts a run's.

@@ -9,6 +9,8 @@ type census struct {
 	heldInSeat []uint64
 	// unannounced may likewise have jobs whose hold has since been announced.
 	unannounced []uint64
+	// restored is set if a restore may hold any.
+	restored bool
 	// dependents are the jobs that have unmet dependencies.
 	dependents map[uint64]bool
 	// inside counts each array's tasks that have been let in.
@@ -27,6 +29,7 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 	if t.GetUnannounced() {
 		l.census.unannounced = append(l.census.unannounced, id)
 	}
+	l.census.restored = l.census.restored || t.GetRestored() == heldAfterRestore
 	l.census.count(t, 1)
 }
 

@@ -15,7 +15,8 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// An inquest is a question to the others from a scheduler that was restored alone: for which of its jobs have theirs ceased to wait?
+// An inquest is a question to the others from a scheduler that was restored: for which of its jobs have theirs ceased to wait?
+// One that was restored too answers only once it has learned which of those have started.
 // Each leader asks it, as long as it begins with a job that the restore holds.
 type inquest struct {
 	// silent has the groups that have yet to answer.
@@ -28,12 +29,12 @@ type inquest struct {
 }
 
 func (l *Lobby) startInquest() {
-	if !l.host.RestoredAlone() {
-		return
-	}
 	for _, id := range l.host.LiveIDs() {
 		if job, _ := l.host.Live(id); job.Ticket.GetRestored() == heldAfterRestore {
 			l.inquest.silent, l.inquest.oldest = l.otherLobbies(), cmp.Or(job.Ticket.GetArray(), id)
+			if l.group == core.ParentGroup { // A cluster starts nothing until it knows, but workflows may use different ones.
+				l.inquest.silent = append(l.inquest.silent, l.group)
+			}
 			return
 		}
 	}
@@ -46,7 +47,7 @@ func (l *Lobby) inquires() bool {
 
 func (l *Lobby) inquestUnfinished() error {
 	whom := "the other schedulers"
-	if len(l.inquest.silent) > 0 {
+	if len(l.inquest.silent) > 0 && l.inquest.silent[0] != l.group {
 		whom = l.site.GroupName(l.inquest.silent[0])
 	}
 	return connect.Errorf(connect.CodeUnavailable, "%s has yet to hear from %s which of its jobs have ended since the backup: try again, or release them by their ids",
@@ -68,9 +69,12 @@ func (l *Lobby) checkOnlyRestored(named uint64) error {
 
 // askOfMet follows the opening of any session.
 func (l *Lobby) askOfMet() {
+	l.inquest.silent = slices.DeleteFunc(l.inquest.silent, func(group int) bool { return group == l.group && !l.mayYetShowMet(group) })
 	for _, group := range l.inquest.silent {
 		question := &wire.JobNews_Naming{From: int32(l.group), To: int32(group), Restored: true, Jobs: []uint64{l.inquest.oldest}}
-		l.host.Tell(l.toward(group), &wire.JobNews{Naming: question})
+		if group != l.group {
+			l.host.Tell(l.toward(group), &wire.JobNews{Naming: question})
+		}
 		l.timers.Set(&l.inquest.timer, l.env.Now().Add(namingGap), l.askOfMet)
 	}
 }
@@ -85,7 +89,7 @@ func (l *Lobby) hearOfMet(m *wire.JobNews_Naming) {
 		l.noteMet(m.Met, false)
 		return
 	}
-	if len(m.Jobs) == 0 || slices.Contains(l.inquest.answering, from) {
+	if len(m.Jobs) == 0 || slices.Contains(l.inquest.answering, from) || l.mayYetShowMet(from) {
 		return // The question will be repeated.
 	}
 	l.inquest.answering = append(l.inquest.answering, from)
@@ -97,6 +101,21 @@ func (l *Lobby) hearOfMet(m *wire.JobNews_Naming) {
 			l.host.Tell(l.toward(from), &wire.JobNews{Naming: &wire.JobNews_Naming{From: m.To, To: m.From, Restored: true, Answered: true, Met: found.met}})
 		}
 	})
+}
+
+// mayYetShowMet reports whether a job waits for one of a group's, and may turn out to have started since the backup.
+func (l *Lobby) mayYetShowMet(group int) bool {
+	if l.bygones.seen != nil || slices.ContainsFunc(l.bygones.abroad, func(d *tuttiv1.Dependency) bool { return core.GroupOf(d.Job) == group }) {
+		return true
+	} else if !l.host.Searches() {
+		return false
+	}
+	for id := range l.watches { //nolint:gocritic // any will do
+		if core.GroupOf(id) == group {
+			return true
+		}
+	}
+	return false
 }
 
 // A metSet collects the dependencies that have been met on one group's jobs, from the oldest that it asks about.

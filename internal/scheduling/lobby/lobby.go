@@ -110,6 +110,8 @@ type Host interface {
 	RestoredAlone() bool
 	// Seeks reports whether word may yet come of a job that the backup lacks.
 	Seeks(id uint64) bool
+	// Searches reports whether word may yet come that one of the backup's jobs had started, on one of the site's own clusters.
+	Searches() bool
 	// Serve takes a call again.
 	Serve(call *core.Call)
 }
@@ -289,13 +291,15 @@ func (l *Lobby) Start() {
 		l.timers.Set(new(timers.Timer), l.env.Now(), func() { l.Unfenced(id) })
 	}
 	l.announceRestore(l.census.unannounced)
+	if l.census.restored {
+		l.startInquest()
+	}
 	l.census = census{}
 	l.countGrowth()
 	l.resumeSweeps()
 	l.startFence()
 	l.resumeSetback()
 	l.HearRevocations()
-	l.startInquest()
 	l.startNotices()
 	l.History.Start(l.host.LastID())
 	l.awaitRound()

@@ -18,7 +18,7 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		until = r.beginStandby(w)
 	}
 	runs := w.runs()
-	if w.outdated() && jobspec.Decide(w.spec.NoRequeue, r.attemptOf(w, r.asLoss(w))).Exited != 0 {
+	if w.outdated() && (jobspec.Decide(w.spec.NoRequeue, r.attemptOf(w, r.asLoss(w))).Exited != 0 || r.exitedAtDown(w)) {
 		r.lobby.HearOldStart(w.id, w.row.Attempt, "its work from before the restore had exited with 0, though not all of it ended soundly", true)
 	}
 	r.lobby.Forfeit(w.id, w.spec, runs...)
@@ -82,4 +82,11 @@ func (r *runner) stopToRequeue(w *workflow) {
 	}
 	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping, to be requeued: "+why)
 	r.stepStopping(w)
+}
+
+// exitedAtDown reports whether all of an attempt's work exited with 0, and some as its site was being stopped.
+func (r *runner) exitedAtDown(w *workflow) bool {
+	results := r.resultsOf(w, w.runs())
+	return slices.ContainsFunc(results, (*wire.RunStatus).GetZeroAtDown) &&
+		every(results, func(run *wire.RunStatus) bool { return run.GetZeroAtDown() || jobspec.ExitedWithZero(run) })
 }

@@ -37,7 +37,7 @@ func (p *Parent) hearOldPiece(l *link, piece *wire.OldPiece) {
 	if w == nil {
 		return
 	}
-	if w.row.Attempt == piece.Attempt {
+	if w.row.Attempt == piece.Attempt && (l.restoredAlone || l.cluster.Slurm != nil) {
 		p.lobby.HoldAsRestored(w.id, l.cluster.Name+" has lost its record of it", false)
 	}
 	p.lobby.HearOldStart(w.id, piece.Attempt, piece.Report, !piece.Stopped)
@@ -104,6 +104,13 @@ func (w *workflow) groups() (groups []int32) {
 func (p host) HadScript(id uint64) bool {
 	job := p.stored(id)
 	return job != nil && lobby.HasScript(job.Spec)
+}
+
+// Searches implements lobby.Host.
+func (p host) Searches() bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool {
+		return !l.remote() && (p.search.awaits(l) || p.fencedOn(0, []int32{l.number()}))
+	})
 }
 
 // RestoredAlone implements lobby.Host.
