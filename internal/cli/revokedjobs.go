@@ -50,7 +50,7 @@ func listJobsOf(cmd *cobra.Command, authority *pki.Authority, holders []pki.Iden
 		held, running, err = append(held, r.held...), append(running, r.running...), errors.Join(err, r.err)
 	}
 	if len(held) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Their queued jobs are held. To let them start:\n  tutti release %s\n", spaced(held))
+		fmt.Fprintf(cmd.OutOrStdout(), "Their queued jobs are held. To end that hold, and no other:\n  tutti release %s\n", spaced(held))
 	}
 	if len(running) > 0 {
 		fmt.Fprintf(cmd.OutOrStdout(), "Their running jobs go on, and are held if they are requeued. To stop them:\n  tutti cancel %s\n", spaced(running))

@@ -117,7 +117,9 @@ type Ticket struct {
 	// Inputs is set until the job's stage_in has been copied. It is the id of the first of those transfers.
 	Inputs uint64 `protobuf:"fixed64,5800,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	// Unannounced is set from when a restore holds the job until a leader has put that in its history and events.
-	Unannounced   bool `protobuf:"varint,6900,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	Unannounced bool `protobuf:"varint,6900,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	// Beneath is set while the job's hold is a revocation's. It is the hold that the job had before, if any.
+	Beneath       *tuttiv1.Cause `protobuf:"varint,6901,opt,name=beneath,proto3,enum=tutti.v1.Cause,oneof" json:"beneath,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Ticket) GetUnannounced() bool {
 		return x.Unannounced
 	}
 	return false
+}
+
+func (x *Ticket) GetBeneath() tuttiv1.Cause {
+	if x != nil && x.Beneath != nil {
+		return *x.Beneath
+	}
+	return tuttiv1.Cause(0)
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -655,8 +664,10 @@ type Change struct {
 	Rerun    bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	Requeue  bool          `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	// Drop after ends the dependencies that a task has apart from its array's.
-	DropAfter     bool    `protobuf:"varint,13,opt,name=drop_after,json=dropAfter,proto3" json:"drop_after,omitempty"`
-	AddToLimit    float64 `protobuf:"fixed64,550,opt,name=add_to_limit,json=addToLimit,proto3" json:"add_to_limit,omitempty"`
+	DropAfter  bool    `protobuf:"varint,13,opt,name=drop_after,json=dropAfter,proto3" json:"drop_after,omitempty"`
+	AddToLimit float64 `protobuf:"fixed64,550,opt,name=add_to_limit,json=addToLimit,proto3" json:"add_to_limit,omitempty"`
+	// Revocation marks the hold that one puts on a job.
+	Revocation    bool `protobuf:"varint,6900,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +777,13 @@ func (x *Change) GetAddToLimit() float64 {
 		return x.AddToLimit
 	}
 	return 0
+}
+
+func (x *Change) GetRevocation() bool {
+	if x != nil {
+		return x.Revocation
+	}
+	return false
 }
 
 // Sweep is a change to many jobs that has been taken, and is not complete.
@@ -1112,7 +1130,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xf7\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xb4\x05\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1132,7 +1150,10 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\bdetached\x18\xf2\x01 \x01(\bR\bdetached\x12\x19\n" +
 	"\aretries\x18\xec@ \x01(\x05R\aretries\x12\x17\n" +
 	"\x06inputs\x18\xa8- \x01(\x06R\x06inputs\x12!\n" +
-	"\vunannounced\x18\xf45 \x01(\bR\vunannounced\"o\n" +
+	"\vunannounced\x18\xf45 \x01(\bR\vunannounced\x12/\n" +
+	"\abeneath\x18\xf55 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\abeneath\x88\x01\x01B\n" +
+	"\n" +
+	"\b_beneath\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
@@ -1169,7 +1190,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\xed\x02\n" +
+	"\vKIND_CANCEL\x10\x04\"\x8e\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -1184,7 +1205,10 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"drop_after\x18\r \x01(\bR\tdropAfter\x12!\n" +
 	"\fadd_to_limit\x18\xa6\x04 \x01(\x01R\n" +
-	"addToLimitB\a\n" +
+	"addToLimit\x12\x1f\n" +
+	"\n" +
+	"revocation\x18\xf45 \x01(\bR\n" +
+	"revocationB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"~\n" +
@@ -1256,21 +1280,22 @@ var file_tutti_rows_lobby_proto_depIdxs = []int32{
 	13, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
 	15, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
 	2,  // 5: tutti.rows.Ticket.recall:type_name -> tutti.rows.Recall
-	13, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
-	14, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	9,  // 8: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	5,  // 9: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
-	0,  // 10: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	6,  // 11: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	13, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	16, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	17, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	12, // 15: tutti.rows.LobbyRevocations.held:type_name -> tutti.rows.LobbyRevocations.HeldEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 6: tutti.rows.Ticket.beneath:type_name -> tutti.v1.Cause
+	13, // 7: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
+	14, // 8: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	9,  // 9: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	5,  // 10: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0,  // 11: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	6,  // 12: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	13, // 13: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	16, // 14: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	17, // 15: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	12, // 16: tutti.rows.LobbyRevocations.held:type_name -> tutti.rows.LobbyRevocations.HeldEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -1278,6 +1303,7 @@ func file_tutti_rows_lobby_proto_init() {
 	if File_tutti_rows_lobby_proto != nil {
 		return
 	}
+	file_tutti_rows_lobby_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_rows_lobby_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tutti_rows_lobby_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

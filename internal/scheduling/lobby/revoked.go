@@ -91,26 +91,66 @@ func (l *Lobby) awaitsRevocation(id uint64) bool {
 
 // holdIfRevoked takes a job, or an array, which may have tasks that are yet to be made.
 func (l *Lobby) holdIfRevoked(id uint64) {
-	hold := &rows.Change{By: revoker, Admin: true, Hold: tuttiv1.Cause_CAUSE_HELD_BY_ADMIN.Enum()}
+	hold := &rows.Change{By: revoker, Admin: true, Hold: tuttiv1.Cause_CAUSE_HELD_BY_ADMIN.Enum(), Revocation: true}
 	if a := l.arrays[id]; a != nil {
 		if spec := l.outlineOf(a); l.revoked.users[spec.User] || l.revoked.users[spec.SubmittedBy] {
 			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: hold})
 		}
 		return
 	}
-	switch job, _ := l.host.Live(id); {
-	case !l.awaitsRevocation(id) || holdOn(job.Ticket) == *hold.Hold:
-	case job.Begun:
-		t, was := revised(job.Ticket), job.Ticket.GetRecall()
-		t.Recall = &rows.Recall{Attempt: was.GetAttempt(), By: was.GetBy(), Heeded: was.GetHeeded(), Hold: *hold.Hold}
-		l.host.Note(id, "to be held, if it is requeued, by "+revoker)
-		l.host.SetTicket(id, t)
-	default:
-		l.change(id, hold)
-		if a := l.arrays[job.Ticket.GetArray()]; a != nil {
-			l.fillSoon(a)
-		}
+	if job, _ := l.host.Live(id); l.awaitsRevocation(id) {
+		l.coverHold(id, job)
 	}
+}
+
+// coverHold puts a revocation's hold over any that a job has. Its release ends only that one.
+func (l *Lobby) coverHold(id uint64, job Job) {
+	if t := revised(job.Ticket); t.Beneath == nil {
+		t.Beneath = holdOn(t).Enum()
+		note := "held by "
+		if job.Begun {
+			note = "to be held, if it is requeued, by "
+		}
+		l.replaceHold(id, job, t, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN, note+revoker)
+	}
+}
+
+// holdBeneath returns the hold that a job would have but for a revocation's. It may have come into doubt since.
+func holdBeneath(t *rows.Ticket) tuttiv1.Cause {
+	switch was := t.GetBeneath(); {
+	case t == nil || t.Beneath == nil:
+		return 0
+	case was == tuttiv1.Cause_CAUSE_HELD || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN:
+		return was
+	case t.Restored != 0:
+		return t.Restored
+	case untold(t) || t.Tries >= MaxTries:
+		return tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	}
+	return t.GetBeneath()
+}
+
+func (l *Lobby) uncoverHold(id uint64, job Job, by string) {
+	t, hold := revised(job.Ticket), holdBeneath(job.Ticket)
+	t.Beneath = nil
+	l.replaceHold(id, job, t, hold, "released from its revocation's hold by "+by+", and still held as it would otherwise be")
+}
+
+// replaceHold saves a revised ticket with a hold. A job that has begun gets that only if it is requeued.
+func (l *Lobby) replaceHold(id uint64, job Job, t *rows.Ticket, hold tuttiv1.Cause, note string) {
+	l.noteDecision()
+	l.host.Note(id, note)
+	if was := t.Recall; was != nil || job.Begun {
+		t.Recall = &rows.Recall{Attempt: was.GetAttempt(), By: was.GetBy(), Heeded: was.GetHeeded()}
+	}
+	if !job.Begun {
+		t.Hold = hold
+		l.saveTries(id, t)
+		return
+	} else if hold != t.Restored { // That one follows the job anyway, and may yet change.
+		t.Recall.Hold = hold
+	}
+	l.host.SetTicket(id, t)
 }
 
 // inSlices visits some ids over as many batches as that takes, and then calls done. It replaces any such work on the same timer.

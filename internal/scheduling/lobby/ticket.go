@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -96,12 +97,14 @@ func whyUnmet(never string, d *tuttiv1.Dependency) string {
 	return never + jobspec.FormatAfter(d)
 }
 
+var noTicket = &rows.Ticket{}
+
 // revised returns a copy of a ticket, which may be nil, for the caller to change.
 func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(), Unseen: t.GetUnseen(),
 		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
-		Retries: t.GetRetries(), Inputs: t.GetInputs(), Unannounced: t.GetUnannounced(),
+		Retries: t.GetRetries(), Inputs: t.GetInputs(), Unannounced: t.GetUnannounced(), Beneath: cmp.Or(t, noTicket).Beneath,
 	}
 }

@@ -100,7 +100,11 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	}
 	was := holdOn(job.Ticket)
 	switch {
+	case c.Revocation:
+		l.coverHold(id, job)
 	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
+	case releases(c) && !c.Rerun && holdBeneath(job.Ticket) != 0:
+		l.uncoverHold(id, job, c.By)
 	case releases(c) && !c.Rerun && was == heldAfterRestore && l.setApartIfLate(id):
 	case rerunsUnasked(c, job):
 		l.keepInDoubt(id, job, c.By)
@@ -169,7 +173,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	l.noteDecision()
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
-	t.Hold = hold
+	t.Hold, t.Beneath = hold, nil
 	if t.Recall.GetHold() != 0 {
 		t.Recall = &rows.Recall{Attempt: t.Recall.Attempt, By: t.Recall.By, Heeded: t.Recall.Heeded}
 	}

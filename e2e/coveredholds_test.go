@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestTheReleaseOfARevocationsHoldEndsNoOther(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "bob")
+	held, array := tomorrows("ash"), tomorrows("ash")
+	held.Held, array.Array = true, &tuttiv1.Array{Indices: "1-2"}
+	restored := s.submitAs(sh, "bob", tomorrows("ash", "birch"))
+	sh.run(0, "backup", "site.zip")
+	sh.restoreWhole()
+	owners, admins, free, tasks := s.submitAs(sh, "bob", held), s.submitAs(sh, "bob", tomorrows("ash")), s.submitAs(sh, "bob", tomorrows("ash")), s.submitAs(sh, "bob", array)
+	sh.run(0, "hold", fmt.Sprint(admins))
+	sh.run(0, "hold", fmt.Sprint(tasks, "_1"), "--credential", "bob.pem")
+	sh.run(0, "revoke", "bob")
+	s.heldByAdmin(restored, owners, admins, free)
+	sh.run(0, "release", fmt.Sprint(restored), fmt.Sprint(owners), fmt.Sprint(admins), fmt.Sprint(free), fmt.Sprint(tasks))
+	s.heldAfterRestore(restored)
+	s.heldByAdmin(admins)
+	for id, stays := range map[string]bool{fmt.Sprint(owners): true, fmt.Sprint(tasks, "_1"): true, fmt.Sprint(free): false, fmt.Sprint(tasks, "_2"): false} {
+		if shown := sh.run(0, "show", id); strings.Contains(shown, "it is held") != stays {
+			t.Errorf("it should still be held: %v\n%s", stays, shown)
+		}
+	}
+}
