@@ -324,7 +324,9 @@ type CopyReport struct {
 	// Writers has the jobs that may be writing in the piece's folder, as far as its ledger knows.
 	Writers []uint64 `protobuf:"varint,16,rep,packed,name=writers,proto3" json:"writers,omitempty"`
 	// AtHome is set if the folder of submission has each of the missing results, and they have changed since the job was submitted.
-	AtHome        bool `protobuf:"varint,17,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
+	AtHome bool `protobuf:"varint,17,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
+	// NoOwner is set if the trouble is that a machine could not look the owner up. That may pass.
+	NoOwner       bool `protobuf:"varint,18,opt,name=no_owner,json=noOwner,proto3" json:"no_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *CopyReport) GetWriters() []uint64 {
 func (x *CopyReport) GetAtHome() bool {
 	if x != nil {
 		return x.AtHome
+	}
+	return false
+}
+
+func (x *CopyReport) GetNoOwner() bool {
+	if x != nil {
+		return x.NoOwner
 	}
 	return false
 }
@@ -1133,7 +1142,7 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x05moves\x18\x11 \x01(\rR\x05moves\x12\x14\n" +
 	"\x05unrun\x18\x12 \x03(\x04R\x05unrun\x12\x1c\n" +
 	"\tsubmitted\x18\x13 \x01(\x03R\tsubmitted\x12\x18\n" +
-	"\astopped\x18\x14 \x03(\x04R\astopped\"\x8f\x03\n" +
+	"\astopped\x18\x14 \x03(\x04R\astopped\"\xaa\x03\n" +
 	"\n" +
 	"CopyReport\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
@@ -1152,7 +1161,8 @@ const file_tutti_wire_staging_proto_rawDesc = "" +
 	"\x06folder\x18\x0e \x01(\tR\x06folder\x12\x16\n" +
 	"\x06others\x18\x0f \x03(\x04R\x06others\x12\x18\n" +
 	"\awriters\x18\x10 \x03(\x04R\awriters\x12\x17\n" +
-	"\aat_home\x18\x11 \x01(\bR\x06atHomeJ\x04\b\x06\x10\a\"\xf1\n" +
+	"\aat_home\x18\x11 \x01(\bR\x06atHome\x12\x19\n" +
+	"\bno_owner\x18\x12 \x01(\bR\anoOwnerJ\x04\b\x06\x10\a\"\xf1\n" +
 	"\n" +
 	"\tCopyFrame\x12\x14\n" +
 	"\x05hello\x18\x01 \x01(\tR\x05hello\x125\n" +

@@ -54,7 +54,7 @@ var fields = map[protoreflect.FullName]string{
 	// News.
 	"tutti.wire.ToParent":   `inventory quote nudge held report survey traits estimates copied job_news:stays lacks:stays epilog_debts:stays`,
 	"tutti.wire.Inventory":  `reports fenced answers:stays restored_alone:stays marks:stays`,
-	"tutti.wire.CopyReport": `token finished trouble bytes:stays done:stays connected:stays changed:stays note:stays missing:stays steps:stays far:stays local:stays folder:stays others:stays writers:stays at_home:stays`,
+	"tutti.wire.CopyReport": `token finished trouble bytes:stays done:stays connected:stays changed:stays note:stays missing:stays steps:stays far:stays local:stays folder:stays others:stays writers:stays at_home:stays no_owner:stays`,
 	"tutti.wire.Traits":     `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
 		growth least hope overhead:span clear_by:time`,

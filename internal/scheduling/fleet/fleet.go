@@ -52,6 +52,7 @@ type Fleet struct {
 	cluster     *site.Cluster
 	listener    Listener
 	nodeTimeout time.Duration
+	copiers     copiers
 
 	pool      *pool
 	names     hostlist.Table

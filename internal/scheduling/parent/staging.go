@@ -118,10 +118,14 @@ func (all copies) describe(now core.Time) (*tuttiv1.Staging, string) {
 		if !t.Report.GetFinished() && !slices.Contains(clusters, t.Far.Cluster) {
 			clusters = slices.Insert(clusters, 0, t.Far.Cluster)
 		}
-		if t.Running() && !t.Connected(now) && why != "" {
-			why = ": it waits for a machine of " + t.Home.Cluster + " and one of " + t.Far.Cluster + " to reach each other"
-		} else if t.Running() {
+		switch {
+		case !t.Running():
+		case t.Connected(now) || why == "":
 			why = ""
+		case t.AwaitsOwner():
+			why = ": it waits until a machine that copies can look up its owner's account"
+		default:
+			why = ": it waits for a machine of " + t.Home.Cluster + " and one of " + t.Far.Cluster + " to reach each other"
 		}
 	}
 	text := "its inputs are being copied to "

@@ -124,3 +124,18 @@ func TestAVerdictThatRestsOnAJobThatNeverRanIsMadeAgain(t *testing.T) {
 		t.Error(inputs.Report)
 	}
 }
+
+func TestACopyWaitsForItsOwnerToBeLookedUp(t *testing.T) {
+	t.Parallel()
+	r := newRig()
+	results := r.add("ann", true, "a", "x")
+	lacking := func(*Transfer) *wire.CopyReport {
+		return &wire.CopyReport{Finished: true, Local: true, NoOwner: true, Trouble: "no account"}
+	}
+	if r.answer(lookupPatience-time.Second, lacking, results); !results.AwaitsOwner() || r.far[results.ID].Moves < 100 {
+		t.Fatal(results.Report, r.far[results.ID])
+	}
+	if r.answer(2*time.Second, lacking, results); results.Report.GetTrouble() != "no account" {
+		t.Error(results.Report)
+	}
+}

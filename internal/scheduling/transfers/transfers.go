@@ -30,7 +30,9 @@ const (
 	// It moves after firstMove of that, and then after twice as long each time. It makes mostLocalMoves for machines' own troubles.
 	firstMove      = time.Minute
 	mostLocalMoves = 3
-	mostEnded      = 4096
+	// A directory service that is away looks like a missing account. So another machine looks after each lookupGap, for lookupPatience.
+	lookupGap, lookupPatience = 3 * time.Second, 10 * time.Minute
+	mostEnded                 = 4096
 	// rateMemory is about how far back a rate looks.
 	rateMemory = 5 * time.Second
 )
@@ -81,6 +83,9 @@ type Transfer struct {
 	// The home's end last answered at reportedAt, and the other at farAt.
 	reportedAt, farAt core.Time
 	repeat            timers.Timer
+	// ownerlessAt is when its owner could first not be looked up, or zero if the ends have heard each other since. Lookups counts the moves for that.
+	ownerlessAt core.Time
+	lookups     uint32
 }
 
 // Running reports whether it has had its turn, and has not finished.
@@ -90,6 +95,9 @@ func (t *Transfer) Running() bool { return t.token != "" && !t.dropped }
 func (t *Transfer) Connected(now core.Time) bool {
 	return t.Report.GetConnected() && now.Sub(t.reportedAt) < 3*core.CopyPeriod
 }
+
+// AwaitsOwner reports whether its last try failed because a machine could not look its owner up.
+func (t *Transfer) AwaitsOwner() bool { return t.Running() && t.ownerlessAt != 0 }
 
 // A Sender drops an order for a cluster that is out of reach, and returns an error for one that will never be reached.
 type Sender func(cluster string, order *wire.CopyOrder) (sent bool, _ error)
@@ -162,7 +170,7 @@ func (q *Queue) keepGoing(t *Transfer) {
 func (q *Queue) order(t *Transfer, stop bool) error {
 	home := &wire.CopyOrder{
 		Token: t.token, Id: t.ID, Results: t.Results, Owner: t.User, Paths: t.Paths, Stop: stop,
-		Job: t.Job, Array: t.Array, Outputs: t.Outputs, Fetch: t.Fetch, Moves: t.moves,
+		Job: t.Job, Array: t.Array, Outputs: t.Outputs, Fetch: t.Fetch, Moves: t.moves + t.lookups,
 	}
 	far := proto.CloneOf(home)
 	home.Home, home.Sends, home.Script = true, !t.Results, t.Home.Script
@@ -185,7 +193,13 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 	case far && (!report.Finished || report.Trouble == ""):
 		t.farAt = now
 		return
-	case report.Finished && report.Local && t.moves < mostLocalMoves:
+	case report.NoOwner && now.Sub(cmp.Or(t.ownerlessAt, now)) < lookupPatience:
+		if t.ownerlessAt = cmp.Or(t.ownerlessAt, now); now.Sub(t.movedAt) >= lookupGap {
+			t.lookups++
+			q.drawToken(t)
+		}
+		return
+	case report.Finished && report.Local && !report.NoOwner && t.moves < mostLocalMoves:
 		q.move(t)
 		q.keepGoing(t)
 		return
@@ -210,7 +224,9 @@ func (q *Queue) Hear(cluster string, report *wire.CopyReport) {
 		}
 		t.Rate += weight * (float64(gain)/gap.Seconds() - t.Rate)
 	}
-	t.Report, t.reportedAt = report, now
+	if t.Report, t.reportedAt = report, now; report.Connected {
+		t.ownerlessAt = 0
+	}
 	t.Changed()
 }
 

@@ -102,7 +102,9 @@ func (r *receiver) openBaseline() error {
 	}
 	r.findWriters()
 	b := &rows.Baseline{Job: l.Order.Job, Group: l.group(), Outputs: l.Order.Outputs, Home: r.list.seen}
-	b.Far, b.Latest = r.survey(b.Outputs)
+	if b.Far, b.Latest = r.survey(b.Outputs); l.isDelivered() {
+		return errDelivered
+	}
 	return l.excuse(l.save(path.Join(openFolder, l.baselineName()), b))
 }
 

@@ -34,6 +34,8 @@ func (r *receiver) nameAll() error {
 		changed, err := r.callRoll(ready)
 		if err := cmp.Or(err, r.checkAwake()); err != nil {
 			return err
+		} else if r.ledger.isDelivered() { // This follows their judgement, which so cannot be of a script's files.
+			return errDelivered
 		}
 		var naming errgroup.Group
 		naming.SetLimit(finishers)
@@ -164,7 +166,8 @@ func (r *receiver) moveAside(f *incoming) error {
 		return errTaken
 	} else if err != nil {
 		return fmt.Errorf("the file of that name must be kept, and cannot be moved aside (%s)", bare(err).Error())
-	} else if note != "" {
+	}
+	if note != "" {
 		r.troubles.note(note)
 	}
 	return nil

@@ -76,6 +76,10 @@ func (t *try) receive(listings <-chan *listing) error {
 	}
 	if err := r.admit(); err != nil {
 		return err
+	} else if r.ledger.isDelivered() {
+		r.done.Store(r.bytes.Load())
+		r.Tidy()
+		return r.lastWord()
 	}
 	slices.Sort(r.list.seen)
 	r.trees, r.earlier = make([]*tree, len(t.Order.Paths)), make([][]*tree, len(t.Order.Paths))
@@ -138,6 +142,10 @@ func (r *receiver) fetch() error {
 		return err
 	}
 	r.clearShelves()
+	return r.lastWord()
+}
+
+func (r *receiver) lastWord() error {
 	report := r.progress()
 	if report.Finished = true; !r.Order.Results && utf8.ValidString(r.Dir) {
 		report.Folder = r.Dir

@@ -80,10 +80,13 @@ func (r *receiver) tellArrivals() error {
 	}
 	answer, err := r.roll(&wire.CopyFrame_Roll{Arrived: true, Last: true, Complete: !r.incomplete.Load()}, all)
 	r.troubles.merge(answer.GetTroubles())
-	if err == nil && !r.Order.Results && r.ledger != nil && r.troubles.fill(&wire.CopyReport{}).Trouble == "" {
-		err = r.openBaseline()
+	sofar := r.troubles.fill(&wire.CopyReport{})
+	if err != nil || r.Order.Results || r.ledger == nil || sofar.Trouble != "" {
+		return err
+	} else if err := r.openBaseline(); err != nil || sofar.Changed != "" {
+		return err
 	}
-	return err
+	return r.ledger.markDelivered()
 }
 
 func (r *receiver) closeInputs() error {

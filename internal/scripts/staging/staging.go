@@ -14,7 +14,8 @@
 //  6. A file is replaced only if its bytes have crossed before, or it is at home and as the job's baseline has it. See judge.go.
 //  7. Nothing is written to a named path that both ends share.
 //  8. What a result replaces is kept for as long as that result may be another job's unfinished file. See writers.go.
-//  9. Whatever is left out is a trouble, unless it has been removed, or another job is still writing it.
+//  9. Once a job's inputs have been reported, no try at them changes anything. See delivered.go.
+//  10. Whatever is left out is a trouble, unless it has been removed, or another job is still writing it.
 package staging
 
 import (
@@ -53,6 +54,8 @@ type End struct {
 	// Dir is the absolute path of its folder. If Trouble is set there is none, and the other end is told why.
 	Dir     string
 	Trouble error
+	// NoOwner says that the trouble is a failed look-up of the files' owner.
+	NoOwner bool
 	// Umask has the permissions that no file gets here.
 	Umask fs.FileMode
 	// Progress is called now and then, while the other end is heard.
@@ -177,6 +180,7 @@ func (t *try) verdict() verdict {
 		sofar := t.troubles.fill(&wire.CopyReport{})
 		report.Others, report.Writers = sofar.Others, sofar.Writers
 		_, report.Local = errors.AsType[localError](cause)
+		report.NoOwner = t.NoOwner
 		report.Missing = t.Order.Results && t.Order.Sends && errors.Is(cause, fs.ErrNotExist)
 	}
 	return verdict{report, !broken}

@@ -306,6 +306,7 @@ func TestOnlyTheBlocksThatDifferCrossAgain(t *testing.T) {
 	must(t, err, failure)
 	_, err = file.WriteAt([]byte("changed"), 17*blockSize)
 	must(t, err, file.Close(), os.Chtimes(file.Name(), before.ModTime(), before.ModTime()))
+	r.to.Order.Id++
 	for _, place := range []string{"the same folder", "another"} {
 		r.sent.Store(0)
 		if r.succeed(); r.sent.Load() > 2*blockSize {

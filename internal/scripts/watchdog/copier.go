@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"io/fs"
 	"net"
@@ -40,6 +41,7 @@ func copyFiles() error {
 	if owner, end.Trouble = becomeOwner(task); end.Trouble == nil {
 		end.Dir, end.Trouble = folderOf(task, owner)
 	}
+	_, end.NoOwner = errors.AsType[lookupError](end.Trouble)
 	if order.Stop {
 		if end.Trouble == nil {
 			end.Tidy()
