@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/scripts/watchdog/first"
 	"tutti/internal/server/daemon"
 )
 
@@ -15,6 +16,9 @@ func newWatchdogCommand() *cobra.Command {
 		RunE: func(_ *cobra.Command, args []string) error {
 			if len(args) == 1 && args[0] == watchdog.PorterWord {
 				return daemon.RunPorter()
+			}
+			if first.Failure != nil {
+				return first.Failure
 			}
 			return watchdog.Main(args)
 		},

@@ -4,7 +4,6 @@ package lineage
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -22,9 +21,10 @@ func Below(pid int) (pids []int, known bool) {
 	}
 	pids, seen := []int{pid}, map[int]bool{pid: true}
 	for i := 0; i < len(pids) && i < most; i++ {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // The pattern is sound.
-		for _, list := range lists {
-			children, _ := os.ReadFile(list) // A thread that has ended has none.
+		dir := fmt.Sprintf("/proc/%d/task/", pids[i])
+		threads, _ := os.ReadDir(dir) // A process that has ended has none.
+		for _, thread := range threads {
+			children, _ := os.ReadFile(dir + thread.Name() + "/children") // A thread that has ended has none.
 			for word := range strings.FieldsSeq(string(children)) {
 				if child, _ := strconv.Atoi(word); !seen[child] { // The kernel wrote it.
 					pids, seen[child] = append(pids, child), true

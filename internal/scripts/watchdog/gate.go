@@ -34,7 +34,11 @@ func (w *watchdog) makeGate() (*os.File, error) {
 // OpenGate implements watch.Processes. A slow disk must not delay a kill.
 func (w *watchdog) OpenGate() {
 	go func() {
-		_, _ = protodelim.MarshalTo(w.gate, presentNodes(w.folder, w.memory)) // A launcher that has died is about to be reaped.
+		nodes := &wire.Roster{}
+		if w.order.Task.Script != nil {
+			nodes = presentNodes(w.folder, w.memory)
+		}
+		_, _ = protodelim.MarshalTo(w.gate, nodes) // A launcher that has died is about to be reaped.
 	}()
 }
 

@@ -99,8 +99,11 @@ func (w *handle) restate(state *wire.ShareState) {
 	if state == nil && (w.posted == nil || w.posted.Stalled == stalled) {
 		return
 	}
-	w.posted = proto.CloneOf(cmp.Or(state, w.posted))
-	w.posted.Stalled, w.posted.FixedLimit = stalled, w.spec.Version == 1
+	state = proto.CloneOf(cmp.Or(state, w.posted))
+	if state.Stalled, state.FixedLimit = stalled, w.spec.Version == 1; proto.Equal(state, w.posted) {
+		return
+	}
+	w.posted = state
 	w.scripts.news = append(w.scripts.news, w.posted)
 	nudge(w.scripts.posted)
 }

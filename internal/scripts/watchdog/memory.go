@@ -26,6 +26,8 @@ import (
 type memory struct {
 	// wish is the wire.Wish of the latest report, for other goroutines.
 	wish atomic.Int32
+	// shown is set if latest has that report.
+	shown atomic.Bool
 	// latest is replaced whole with each report, and the agent adds orders to inbox.
 	latest, inbox *os.File
 	vitals        vitals
@@ -85,7 +87,8 @@ func (m *memory) show(report *rows.WatchdogReport) {
 		defer next.Close()
 		_, err = next.Write(data)
 	}
-	if cmp.Or(badReport, err) != nil || unix.Dup3(int(next.Fd()), int(m.latest.Fd()), unix.O_CLOEXEC) != nil {
+	shown := cmp.Or(badReport, err) == nil && unix.Dup3(int(next.Fd()), int(m.latest.Fd()), unix.O_CLOEXEC) == nil
+	if m.shown.Store(shown); !shown {
 		_ = m.latest.Truncate(0) // That needs no room.
 	}
 }

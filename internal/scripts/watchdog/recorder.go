@@ -22,6 +22,7 @@ type recorder struct {
 	spec    *rows.WatchdogSpec
 	reports chan *rows.WatchdogReport // holds the latest, until it is taken
 	done    chan struct{}             // closed once the end is recorded
+	saved   *rows.WatchdogReport
 }
 
 // publish shows a report to the agent, and has it saved in place of any that is still waiting. It never blocks.
@@ -46,6 +47,9 @@ func (s *recorder) run(abandon func()) {
 		heartbeat.beat()
 		select {
 		case unsaved = <-s.reports:
+			if s.mayWait(unsaved) {
+				continue
+			}
 		case <-time.After(longestNap):
 		}
 		_, err := os.Stat(s.folder.path(specFile))
@@ -77,12 +81,25 @@ func (s *recorder) restore(report *rows.WatchdogReport) {
 	}
 }
 
+// mayWait reports whether a report brings only a longer lease, which the agent has from memory. A wide job's come just as its first step starts.
+func (s *recorder) mayWait(report *rows.WatchdogReport) bool {
+	if s.saved == nil || !s.memory.shown.Load() {
+		return false
+	}
+	same := proto.CloneOf(report)
+	same.State.Lease = s.saved.State.Lease
+	return proto.Equal(same, s.saved)
+}
+
 func (s *recorder) save(report *rows.WatchdogReport) error {
 	err := s.folder.write(reportFile, report, report.State.Stopped != 0)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	if s.saved = proto.CloneOf(report); !s.memory.shown.Load() {
 		ring()
 	}
-	return err
+	return nil
 }
 
 func ring() {

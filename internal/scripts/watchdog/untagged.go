@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/agent"
 )
 
 // A process can shed every mark, as one does under sudo. While its watchdog lives it is still below that.
@@ -21,6 +22,9 @@ const (
 
 // listUntagged keeps that list for as long as the watchdog lives.
 func listUntagged(f folder, spec *rows.WatchdogSpec) {
+	for standsBy(spec.Order) && Now() < agent.Opening(spec.Order) { // Nothing of its owner's runs before that.
+		time.Sleep(min(longestRest, agent.Opening(spec.Order).Sub(Now())))
+	}
 	var saved []byte
 	for rest := shortestRest; ; {
 		time.Sleep(rest)
