@@ -37,6 +37,8 @@ func (t *trial) mayBeHeld(j *job) (all spans) {
 			all = append(all, span{a.launch, never})
 		case matters != never && t.spoilt(j, a):
 			all = append(all, t.doubtOf(j, a))
+		default:
+			all = append(all, t.unsought(j, a)...)
 		}
 	}
 	return union(all, t.doubtedTries(j, matters))
@@ -59,6 +61,24 @@ func (t *trial) doubtOf(j *job, a *attempt) span {
 		return span{stopped, never}
 	}
 	return span{stopped, union(j.cut, t.during(out, own...)).passed(a.to) + notice}
+}
+
+// unsought gives the times at which an attempt had been given up, and no machine of a script's cluster was in touch to look for its receipt.
+func (t *trial) unsought(j *job, a *attempt) (all spans) {
+	for _, script := range a.scripts {
+		if script.Nodes == nil || a.givenUp() == never {
+			continue
+		}
+		agent := t.agentOf(script)
+		blind := spans{{a.givenUp(), never}}
+		for _, other := range t.agents[groupOf(agent)] {
+			blind = blind.during(t.during(out, other))
+		}
+		for _, s := range blind.longer(lookPatience) {
+			all = append(all, span{s.from + lookPatience, j.cut.passed(s.to) + notice})
+		}
+	}
+	return all
 }
 
 // twoReadings reports whether a piece on Slurm may have come to an end that neither its pilot nor Slurm could explain to the bridge.

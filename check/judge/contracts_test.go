@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"testing"
 
 	"tutti/check/record"
@@ -23,6 +24,22 @@ func TestASilenceHoldsAJobOnlyUntilItsMachineIsHeard(t *testing.T) {
 		"before it is given up": heldAt(200),
 		"after it is heard":     heldAt(320),
 		"nothing to lose":       func(f *forge) { mayRequeue(f); f.note(plain).Exit = nil },
+	})
+}
+
+func TestAJobThatMayBeRequeuedIsHeldWhileNobodyCanLookForItsReceipt(t *testing.T) {
+	onlyIf(t, realHold, func(f *forge) {
+		var all []string
+		for i := 1; i <= 8; i++ {
+			all = append(all, fmt.Sprint("a-agent-", i))
+		}
+		f.fault(record.Pause, 101, 1000, all...)
+		f.note(plain).Exit = nil
+		heldAt(900)(f)
+	}, map[string]func(*forge){
+		"one machine is in touch": func(f *forge) { f.Faults[0].Procs = f.Faults[0].Procs[:7] },
+		"before the search ends":  heldAt(230),
+		"after they are heard":    heldAt(1030),
 	})
 }
 

@@ -26,6 +26,8 @@ const (
 	surelyFenced = 780
 	// An outage that lasts overlong, with its recovery, is longer than a job is promised to outlast.
 	overlong = fence + recovery + 2
+	// A job is held once nobody has been able to look for its receipt for lookPatience.
+	lookPatience = 30
 	// waking is how long a machine that was paused has to stop what is overdue.
 	waking = 1
 )

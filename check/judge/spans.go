@@ -25,6 +25,18 @@ func union(sets ...spans) (joined spans) {
 	return joined
 }
 
+// during keeps what the spans have in common with others.
+func (ss spans) during(others spans) (common spans) {
+	for _, s := range ss {
+		for _, other := range others {
+			if both := (span{max(s.from, other.from), min(s.to, other.to)}); both.from < both.to {
+				common = append(common, both)
+			}
+		}
+	}
+	return common
+}
+
 // touch reports whether any span has a moment between from and to.
 func (ss spans) touch(from, to float64) bool {
 	return slices.ContainsFunc(ss, func(s span) bool { return s.from <= to && s.to >= from })
