@@ -15,7 +15,7 @@ Model testers showed three reruns of jobs whose receipts could be read ([Q19](bu
 | Ask every machine at once | A rack of 500 jobs that dies would start millions of processes. |
 | Have the next attempt's launcher look | By then the workflow's other pieces have started again. |
 | Keep the fence until somebody can tell | The owner could not release the job, and would not be told why it waits. |
-| Hold a job if all machines lack its folder | Every job in a node's own scratch would be held at each failure. The contract says that such a job runs again. |
+| Hold a job if all machines lack its folder | Every job in a node's own scratch would be held at each failure. The contract says that such a job runs again. It is now held only if the folder [may be shared](bugs/bug-E1-no-machine-in-touch-mounts-it.md). |
 
 **What it costs.** A job whose whole cluster is silent is held, and takes its alternative only when it is released. [T28-7](bugs/bug-T28-7-workflow-skips-the-receipt.md) had traded the other way.
 A job in a folder that no other machine has costs a look on up to 1,024 machines. In the usual case the fence is lifted 0.5 s and one look after it has passed.

@@ -27,6 +27,10 @@ It stays open until the job's results are home. That is how other copies know th
 
 `origins.go` says what a run did to each file, and `judge.go` is the one place that decides what becomes of it. [The manual](../docs/staging.md#which-files-are-replaced) has the outcome.
 
+## Files that several jobs could have written
+
+[T66-8](bugs/bug-T66-8-a-siblings-unfinished-file.md) added a third place, at home, for what a doubtful result replaces.
+
 ## The property test
 
 `TestNoVersionIsLost` shuffles jobs, arrays, edits, cancels, fetches, cuts and repeated copies over three folders, one of which is home. It runs the real copier on real files, and no scheduler.

@@ -18,5 +18,4 @@
 
 **Cost.** A new row. Each revocation has every scheduler look at all its unfinished jobs, 1,000 in a batch.
 
-**Still open.** Every user can read what a failed prolog printed (Q41-1), and have the site's program mail any address (Q41-2). The manual describes both, and neither fix was tried.
-The first needs drains and jobs' reasons to keep those words apart. The second needs a setting for the addresses that a site allows.
+Two leaks were [mended later](bug-Q41-prologs-output-and-strangers-mail.md).

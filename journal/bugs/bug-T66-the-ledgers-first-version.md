@@ -1,4 +1,4 @@
-# T66-1 to T66-10: what the first version of staging's ledger got wrong (T66-8 is open)
+# T66-1 to T66-10: what the first version of staging's ledger got wrong
 
 **Found by** a model tester, within 20 minutes of [the change](../what-a-copy-may-replace.md). None needed a fault. The author had thought of most, and had judged them rare.
 
@@ -13,8 +13,7 @@
 | 9 | Each task of a serial array ran on the first one's edit of an input | An array got each input once | That holds only for results | `TestATaskGetsAFreshInputUnlessAnotherMayNeedTheChangedOne` |
 | 10 | Results followed a named link that had moved | Older than the ledger | The baseline says where it led | `TestResultsDoNotFollowALinkThatHasMoved` |
 
-The tester's script for 4 still fails, since it wants no second file. A `cp -p` over a file and a `chmod` that changes nothing leave the same traces, and after the second, home's file may be its owner's only copy of an edit.
+The first fix for 4 left a second file after every such run, which a tester reported as T73-4. A file that was removed and made again is now known by its time of birth (`TestAResultThatIsMadeAfreshWithItsOldTimeReplacesAnother`).
+A `cp -p` over a file that stays, and a `chmod` that changes nothing, still leave the same traces. After the second, home's file may be its owner's only copy of an edit, so it is kept.
 
-**T66-8 is open.** Two jobs run in one folder with one `stage_out`. The first to end takes home the other's half-written file, over an older good one, and the other is then cancelled. This too is older than the ledger.
-No file says which job wrote it, and leaving it would break the promise that a completed job's results are home. Keeping each displaced file until every such job has brought its results would do, but needs something to remove them.
-That was not built. `TestARunningJobsUnfinishedFileDoesNotReplaceAGoodOne` is expected to fail.
+[T66-8](bug-T66-8-a-siblings-unfinished-file.md) has its own entry.

@@ -10,9 +10,15 @@
 
 **Wrong guess.** The gateway first served any later placement. `tutti restart` reads that directory to see who has the new site file, and so waited for new replicas that could not be ready. `TestSchedulersGainReplicasUnderLoad` showed it. It now follows only moves.
 
-**Still open, of T75-3.** A dependent that is a workflow says nothing after a whole restore, since restored clusters drop their pieces. Word of any dependent comes only once it has stopped, and is lost with its cluster's leader.
+**The rest of T75-3.** A dependent workflow said nothing after a whole restore, since restored clusters dropped their pieces, and any dependent spoke only once it had stopped.
+Clusters now tell the parent of every old piece. The question that a scheduler asks when it is restored alone is now asked after any restore, and one that has dependents answers only when its old runs have ended.
+`release --restored` waits for those answers, so it can take as long as a dependent's grace, and is refused while a scheduler is down.
+The tests are `TestAWholeRestoreSetsApartAJobWhoseDependentWorkflowStarted` and `TestARestoresJobsAreNotReleasedWhileADependentMayYetShowThatOneHadEnded`.
 
-**T75-5 is open.** A script that exits with 0 in the grace of `tutti down` is reported as lost with its node, so a restore does not set it apart. Counting that stop as a requeue's would also change a plain `down` and `up`, and we had no time to test that.
-`TestKnownAScriptThatExitsWithZeroAtDownIsNotSetApart` shows it.
+A chain across three schedulers is not waited for, since answers that wait for each other could form a circle. Its first job is held again when word comes, if it has not started.
+We first had the answer depend on a walk through all live jobs. That would have run every 2 s for each cluster, so it goes by the jobs that are awaited.
+
+**T75-5.** A script that exited with 0 in the grace of `tutti down` was reported as lost with its node, so a restore did not set it apart. The tester proposed to count that stop as a requeue's.
+That would have held, after a plain `down` and `up`, every job that saves a checkpoint and exits with 0. So the run carries the fact apart, as `zero_at_down`, and only a restore reads it. The test is `TestARestoreSetsApartAScriptThatExitedWithZeroAtDown`.
 
 **Cost.** One look at the revocations for each job that is made.
