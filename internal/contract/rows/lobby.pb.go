@@ -32,6 +32,7 @@ const (
 	Chore_KIND_RESEAT Chore_Kind = 2
 	Chore_KIND_CHANGE Chore_Kind = 3
 	Chore_KIND_CANCEL Chore_Kind = 4
+	Chore_KIND_SIGNAL Chore_Kind = 5
 )
 
 // Enum value maps for Chore_Kind.
@@ -42,6 +43,7 @@ var (
 		2: "KIND_RESEAT",
 		3: "KIND_CHANGE",
 		4: "KIND_CANCEL",
+		5: "KIND_SIGNAL",
 	}
 	Chore_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -49,6 +51,7 @@ var (
 		"KIND_RESEAT":      2,
 		"KIND_CHANGE":      3,
 		"KIND_CANCEL":      4,
+		"KIND_SIGNAL":      5,
 	}
 )
 
@@ -579,7 +582,8 @@ type Chore struct {
 	// Reason is that of a cancellation.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// ForDependency is set for a cancellation that the array's dependencies caused, which spares detached tasks.
-	ForDependency bool `protobuf:"varint,5,opt,name=for_dependency,json=forDependency,proto3" json:"for_dependency,omitempty"`
+	ForDependency bool        `protobuf:"varint,5,opt,name=for_dependency,json=forDependency,proto3" json:"for_dependency,omitempty"`
+	Signalling    *Signalling `protobuf:"bytes,6,opt,name=signalling,proto3" json:"signalling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +653,83 @@ func (x *Chore) GetForDependency() bool {
 	return false
 }
 
+func (x *Chore) GetSignalling() *Signalling {
+	if x != nil {
+		return x.Signalling
+	}
+	return nil
+}
+
+// Signalling is a signal that has been allowed, for the tasks that had begun by a time.
+type Signalling struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	By     string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Signal *tuttiv1.Signal        `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Piece is as in a SignalRequest.
+	Piece         *int32 `protobuf:"varint,3,opt,name=piece,proto3,oneof" json:"piece,omitempty"`
+	At            int64  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signalling) Reset() {
+	*x = Signalling{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signalling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signalling) ProtoMessage() {}
+
+func (x *Signalling) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signalling.ProtoReflect.Descriptor instead.
+func (*Signalling) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Signalling) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Signalling) GetSignal() *tuttiv1.Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *Signalling) GetPiece() int32 {
+	if x != nil && x.Piece != nil {
+		return *x.Piece
+	}
+	return 0
+}
+
+func (x *Signalling) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Change is an update that has been allowed.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -674,7 +755,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +767,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +780,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetBy() string {
@@ -801,7 +882,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +894,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +907,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sweep) GetUser() string {
@@ -870,7 +951,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +963,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +976,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{7}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Swept) GetCount() int32 {
@@ -934,7 +1015,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1027,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1040,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{8}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tally) GetCounts() []int32 {
@@ -1007,7 +1088,7 @@ type LobbyMark struct {
 
 func (x *LobbyMark) Reset() {
 	*x = LobbyMark{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1100,7 @@ func (x *LobbyMark) String() string {
 func (*LobbyMark) ProtoMessage() {}
 
 func (x *LobbyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1113,7 @@ func (x *LobbyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyMark.ProtoReflect.Descriptor instead.
 func (*LobbyMark) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{9}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LobbyMark) GetLast() uint64 {
@@ -1083,7 +1164,7 @@ type LobbyRevocations struct {
 
 func (x *LobbyRevocations) Reset() {
 	*x = LobbyRevocations{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1176,7 @@ func (x *LobbyRevocations) String() string {
 func (*LobbyRevocations) ProtoMessage() {}
 
 func (x *LobbyRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[10]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1189,7 @@ func (x *LobbyRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRevocations.ProtoReflect.Descriptor instead.
 func (*LobbyRevocations) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{10}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LobbyRevocations) GetHeld() map[string]uint64 {
@@ -1178,19 +1259,30 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x04name\x18\x17 \x01(\tH\x00R\x04name\x88\x01\x01\x12\x1d\n" +
 	"\tovertaken\x18\x94\n" +
 	" \x01(\bR\tovertakenB\a\n" +
-	"\x05_name\"\x94\x02\n" +
+	"\x05_name\"\xdd\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +
 	"\x06change\x18\x03 \x01(\v2\x12.tutti.rows.ChangeR\x06change\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12%\n" +
-	"\x0efor_dependency\x18\x05 \x01(\bR\rforDependency\"`\n" +
+	"\x0efor_dependency\x18\x05 \x01(\bR\rforDependency\x126\n" +
+	"\n" +
+	"signalling\x18\x06 \x01(\v2\x16.tutti.rows.SignallingR\n" +
+	"signalling\"q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\x8e\x03\n" +
+	"\vKIND_CANCEL\x10\x04\x12\x0f\n" +
+	"\vKIND_SIGNAL\x10\x05\"{\n" +
+	"\n" +
+	"Signalling\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
+	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x19\n" +
+	"\x05piece\x18\x03 \x01(\x05H\x00R\x05piece\x88\x01\x01\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02atB\b\n" +
+	"\x06_piece\"\x8e\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -1252,7 +1344,7 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tutti_rows_lobby_proto_goTypes = []any{
 	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
 	(*Ticket)(nil),                // 1: tutti.rows.Ticket
@@ -1260,42 +1352,46 @@ var file_tutti_rows_lobby_proto_goTypes = []any{
 	(*RestoreFence)(nil),          // 3: tutti.rows.RestoreFence
 	(*LobbyArray)(nil),            // 4: tutti.rows.LobbyArray
 	(*Chore)(nil),                 // 5: tutti.rows.Chore
-	(*Change)(nil),                // 6: tutti.rows.Change
-	(*Sweep)(nil),                 // 7: tutti.rows.Sweep
-	(*Swept)(nil),                 // 8: tutti.rows.Swept
-	(*Tally)(nil),                 // 9: tutti.rows.Tally
-	(*LobbyMark)(nil),             // 10: tutti.rows.LobbyMark
-	(*LobbyRevocations)(nil),      // 11: tutti.rows.LobbyRevocations
-	nil,                           // 12: tutti.rows.LobbyRevocations.HeldEntry
-	(tuttiv1.Cause)(0),            // 13: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil),    // 14: tutti.v1.Dependency
-	(*tuttiv1.Dependencies)(nil),  // 15: tutti.v1.Dependencies
-	(tuttiv1.State)(0),            // 16: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 17: tutti.v1.ChangeRequest
+	(*Signalling)(nil),            // 6: tutti.rows.Signalling
+	(*Change)(nil),                // 7: tutti.rows.Change
+	(*Sweep)(nil),                 // 8: tutti.rows.Sweep
+	(*Swept)(nil),                 // 9: tutti.rows.Swept
+	(*Tally)(nil),                 // 10: tutti.rows.Tally
+	(*LobbyMark)(nil),             // 11: tutti.rows.LobbyMark
+	(*LobbyRevocations)(nil),      // 12: tutti.rows.LobbyRevocations
+	nil,                           // 13: tutti.rows.LobbyRevocations.HeldEntry
+	(tuttiv1.Cause)(0),            // 14: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 15: tutti.v1.Dependency
+	(*tuttiv1.Dependencies)(nil),  // 16: tutti.v1.Dependencies
+	(*tuttiv1.Signal)(nil),        // 17: tutti.v1.Signal
+	(tuttiv1.State)(0),            // 18: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 19: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	13, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	14, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	13, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	13, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	15, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
+	14, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	15, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	14, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	14, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	16, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
 	2,  // 5: tutti.rows.Ticket.recall:type_name -> tutti.rows.Recall
-	13, // 6: tutti.rows.Ticket.beneath:type_name -> tutti.v1.Cause
-	13, // 7: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
-	14, // 8: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	9,  // 9: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	14, // 6: tutti.rows.Ticket.beneath:type_name -> tutti.v1.Cause
+	14, // 7: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
+	15, // 8: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	10, // 9: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
 	5,  // 10: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
 	0,  // 11: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	6,  // 12: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	13, // 13: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	16, // 14: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	17, // 15: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	12, // 16: tutti.rows.LobbyRevocations.held:type_name -> tutti.rows.LobbyRevocations.HeldEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 12: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	6,  // 13: tutti.rows.Chore.signalling:type_name -> tutti.rows.Signalling
+	17, // 14: tutti.rows.Signalling.signal:type_name -> tutti.v1.Signal
+	14, // 15: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	18, // 16: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	19, // 17: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	13, // 18: tutti.rows.LobbyRevocations.held:type_name -> tutti.rows.LobbyRevocations.HeldEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -1306,13 +1402,14 @@ func file_tutti_rows_lobby_proto_init() {
 	file_tutti_rows_lobby_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_rows_lobby_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tutti_rows_lobby_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tutti_rows_lobby_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

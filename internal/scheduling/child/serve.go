@@ -87,11 +87,16 @@ func (c *Child) serveSubmit(call *core.Call) error {
 
 // replyWithSummary answers a change to a job or an array, once no news of it is about to come.
 func (c *Child) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
-	again := func() { c.replyWithSummary(call, id, build) }
-	if c.lobby.Busy(id, again) || (host{c}).AwaitsNews(id, again) {
-		return
+	if reply := func() { c.replyAfterNews(call, id, build) }; !c.lobby.Busy(id, reply) {
+		reply()
 	}
-	c.env.Reply(call, build(c.summaryOf(id)), nil)
+}
+
+// replyAfterNews does not wait for an array's chores, of which others may keep adding more.
+func (c *Child) replyAfterNews(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
+	if !(host{c}).AwaitsNews(id, func() { c.replyAfterNews(call, id, build) }) {
+		c.env.Reply(call, build(c.summaryOf(id)), nil)
+	}
 }
 
 // summaryOf describes a job or an array that exists, with no estimate.

@@ -21,15 +21,15 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 			return err
 		}
 	}
-	err := c.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
-		j := c.jobs.get(id)
-		c.saveJob(j)
-		c.fleet.Signal(j.runID(), jobspec.WithSignal(c.fleet.Signals(j.runID()), signal))
+	return c.lobby.Signal(call, request, func() {
+		c.replyAfterNews(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SignalResponse{Job: s} })
 	})
-	if err == nil {
-		c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SignalResponse{Job: s} })
-	}
-	return err
+}
+
+func (c host) Signal(id uint64, signal *tuttiv1.Signal, _ *int32) {
+	j := c.jobs.get(id)
+	c.saveJob(j)
+	c.fleet.Signal(j.runID(), jobspec.WithSignal(c.fleet.Signals(j.runID()), signal))
 }
 
 func (b *book) Signal(m *wire.SignalPart) {

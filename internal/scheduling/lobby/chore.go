@@ -131,6 +131,8 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 		case !ok, chore.ForDependency && job.Ticket.Detached:
 		case chore.Kind == rows.Chore_KIND_CANCEL:
 			l.host.Cancel(id, chore.Reason)
+		case chore.Kind == rows.Chore_KIND_SIGNAL:
+			l.signalTask(id, job, chore.Signalling)
 		case chore.Kind == rows.Chore_KIND_RESEAT:
 			if job.Ticket.Outside != 0 {
 				l.reseat(a, id, job)

@@ -95,6 +95,8 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
+	// Signal saves one with a job that has begun, after its note, and sends it to one piece or to all.
+	Signal(id uint64, signal *tuttiv1.Signal, piece *int32)
 	// Recall stops an attempt that has begun, once its ticket says that it is [Recalled].
 	Recall(id uint64)
 	// Settle ends one of which nobody knows how it ended. If it has begun, what is left of it is stopped.

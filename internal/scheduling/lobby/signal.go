@@ -7,38 +7,67 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Signal has a signal sent to a job, or to an array's running tasks, or says why not.
-// Send saves it with a job that has begun, so that it is delivered whatever fails next.
-func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send func(id uint64, signal *tuttiv1.Signal)) error {
+// Signal has a signal sent to a job, or to an array's running tasks, and then calls done. Or it sends none, and says why.
+// The signal is saved, so that it is delivered whatever fails next.
+func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, done func()) error {
 	if err := jobspec.CheckSignal(request.Signal); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	if err := l.checkOnlyPiece(request.Id, request.GetPiece()); err != nil {
 		return err
 	}
-	return jobspec.ChangeOnce(l.env, call, request.Key, func() error {
-		owner, unfinished := l.ownerOf(request.Id), l.targets(request.Id)
-		if owner == "" {
-			return l.Absent(request.Id)
-		}
-		if err := jobspec.MaySignal(owner, call.User, call.Admin); err != nil {
-			return err
-		}
-		running, err := l.toSignal(request.Id, unfinished)
-		if err != nil {
-			return err
-		}
-		// Only its known fields are kept.
-		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target, Restart: request.Signal.Restart}
-		for _, id := range running {
-			l.host.Note(id, call.User+" sent "+jobspec.DescribeSignal(signal))
-			send(id, signal)
-		}
+	if l.Busy(request.Id, func() { l.ServeAgain(call) }) {
 		return nil
-	})
+	}
+	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return l.signalOnce(call, request) })
+	if err == nil && !l.Busy(request.Id, done) {
+		done()
+	}
+	return err
+}
+
+func (l *Lobby) signalOnce(call *core.Call, request *tuttiv1.SignalRequest) error {
+	owner := l.ownerOf(request.Id)
+	if owner == "" {
+		return l.Absent(request.Id)
+	}
+	if err := jobspec.MaySignal(owner, call.User, call.Admin); err != nil {
+		return err
+	}
+	running, err := l.toSignal(request.Id, l.targets(request.Id))
+	if err != nil {
+		return err
+	}
+	// Only its known fields are kept.
+	signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target, Restart: request.Signal.Restart}
+	s := &rows.Signalling{By: call.User, Signal: signal, Piece: request.Piece, At: int64(l.env.Now())}
+	if len(running) > tasksPerSlice {
+		l.assign(l.arrays[request.Id], &rows.Chore{Kind: rows.Chore_KIND_SIGNAL, Signalling: s})
+		return nil
+	}
+	for _, id := range running {
+		l.send(id, s)
+	}
+	return nil
+}
+
+// signalTask leaves out one that has been sent to its nodes since the signal was allowed.
+func (l *Lobby) signalTask(id uint64, job Job, s *rows.Signalling) {
+	if at := core.Time(s.At); job.Begun && job.Due <= at && !Outdated(job.Ticket, job.Attempt) && (job.Started != 0 || job.isLate(at)) {
+		l.send(id, s)
+	}
+}
+
+// isLate reports whether it is too late for a job that has begun to start, if it has not.
+func (j Job) isLate(now core.Time) bool { return now >= j.Due.Add(core.StartWindow+core.MaxClockError) }
+
+func (l *Lobby) send(id uint64, s *rows.Signalling) {
+	l.host.Note(id, s.By+" sent "+jobspec.DescribeSignal(s.Signal))
+	l.host.Signal(id, s.Signal, s.Piece)
 }
 
 // checkOnlyPiece refuses any piece but the first of a cluster's own job. The parent checks those of workflows.
@@ -69,7 +98,7 @@ func (l *Lobby) toSignal(named uint64, unfinished []uint64) (running []uint64, _
 		case Outdated(job.Ticket, job.Attempt):
 			// Its nodes may have had signals that the rows lack, and would take the next for a repeat.
 			return nil, connect.Errorf(connect.CodeFailedPrecondition, "job %d is being stopped after a restore, so no signal can reach it", id)
-		case job.Started != 0, id != named && now >= job.Due.Add(core.StartWindow+core.MaxClockError):
+		case job.Started != 0, id != named && job.isLate(now):
 			running = append(running, id)
 		case now >= job.Due:
 			unsure, overdue = true, overdue || now >= job.Due.Add(launching)

@@ -31,19 +31,20 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 	} else if err := p.checkBegun(request); err != nil {
 		return err
 	}
-	err := p.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
-		w := p.live[id]
-		w.addSignal(signal, request.Piece)
-		p.save(w)
-		p.running.sendSignals(w)
+	return p.lobby.Signal(call, request, func() {
+		if err := p.checkReach(request.Id); err != nil {
+			p.env.Reply(call, nil, err)
+		} else {
+			p.env.Reply(call, &tuttiv1.SignalResponse{Job: p.summaryOf(request.Id)}, nil)
+		}
 	})
-	if err == nil {
-		err = p.checkReach(request.Id)
-	}
-	if err == nil {
-		p.env.Reply(call, &tuttiv1.SignalResponse{Job: p.summaryOf(request.Id)}, nil)
-	}
-	return err
+}
+
+func (p host) Signal(id uint64, signal *tuttiv1.Signal, piece *int32) {
+	w := p.live[id]
+	w.addSignal(signal, piece)
+	p.save(w)
+	p.running.sendSignals(w)
 }
 
 // checkBegun refuses a signal for one piece whose script has yet to begin, and so could not take it.
