@@ -51,9 +51,7 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	l.countArray(a, 1)
 	l.env.Put(core.NumberKey(specTable, id), l.Scripts.Stow(id, spec))
 	l.publishArray(a, &tuttiv1.JobEvent{Event: jobspec.EventSubmitted, Time: l.env.Now().Seconds()})
-	for range indices {
-		l.host.NewID()
-	}
+	l.host.SkipTo(id/core.MaxGroups + uint64(len(indices)))
 	l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CREATE, Change: &rows.Change{Hold: &ticket.Hold}})
 }
 
