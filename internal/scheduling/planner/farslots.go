@@ -14,6 +14,8 @@ import (
 const (
 	// So many are laid one by one after the listed slots, and after each opening.
 	laterSlots, slotsInOpening = 512, 16
+	// Every change lays them all afresh. So many reservations share allLaterSlots, though each has twice those of an opening.
+	allLaterSlots = 16 * laterSlots
 	// mostFreeings bounds the openings at which nodes come free.
 	mostFreeings = 64
 	// endless is when a reservation counts as having no last slot.
@@ -41,13 +43,16 @@ func (p *Planner) unlisted(r *reservation, from, lead, tail int64) (spans []Span
 			asOne(next + 1)
 		}
 	}
-	if singly(next + laterSlots); next < far {
+	all := p.reservations.list
+	if singly(next + int64(min(laterSlots, max(allLaterSlots/len(all), 2*slotsInOpening)))); next < far {
 		r.solidFrom = int64(slots.Begin(next - slotsInOpening))
 	}
-	openings, all := slices.Clone(r.openings), p.reservations.list
+	openings := slices.Clone(r.openings)
 	for _, younger := range all[slices.Index(all, r)+1:] {
 		for _, begin := range younger.Spec.Begins {
-			openings = append(openings, slots.After(core.Time(begin)))
+			if begin >= r.solidFrom && next < far {
+				openings = append(openings, slots.After(core.Time(begin)))
+			}
 		}
 	}
 	slices.Sort(openings)

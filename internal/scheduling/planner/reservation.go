@@ -146,7 +146,9 @@ func (p *Planner) fitReservations(now int64, mayTrade bool) {
 	all, line, next := &p.reservations, p.firmLine(now), int64(plan.Never)
 	var lacks []*wire.Lacks_Lack
 	for _, r := range all.list {
-		line = line.Combine(p.takenFrom(r), func(free, taken int32) int32 { return free - taken })
+		if t := p.tenancies[r.Spec.Name]; t != nil {
+			line = line.Combine(t.line, func(free, taken int32) int32 { return free - taken })
+		}
 		own := p.fit(r, line, now)
 		if lacks = append(lacks, own...); own != nil {
 			next = now
