@@ -29,14 +29,18 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	}
 	ownNodes := func(h *Hold, b *Claim) []plan.Need { return heirs.Needs(sameNodes(h, b)) }
 	touched := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return p.refit(h, down, changed, ownNodes) })
-	var left []*Hold
+	var left, hopeless []*Hold
 	shifts, save := mostShifts, changed
 	changed = func(h *Hold) {
 		save(h)
 		p.oust(h)
 	}
 	for _, h := range touched {
-		if !p.refit(h, down, changed, p.anyNodes) && !p.shiftFor(h, holds, down, changed, &shifts) {
+		switch {
+		case p.refit(h, down, changed, p.anyNodes):
+		case p.takeOn(p.running, h.SpanOf(h.Claims()[0]), down, p.anyNodes(h, nil)) == nil: // No other hold is in its way.
+			hopeless = append(hopeless, h)
+		case !p.shiftFor(h, holds, down, changed, &shifts):
 			left = append(left, h)
 		}
 	}
@@ -46,7 +50,7 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	})
 	shifts = mostShifts
 	left = slices.DeleteFunc(left, func(h *Hold) bool { return len(p.capacity) > 1 && p.searchLayout(h, holds, down, changed, &shifts) })
-	for _, h := range append(left, p.refitOverVictims(uncleared, down, changed)...) {
+	for _, h := range slices.Concat(hopeless, left, p.refitOverVictims(uncleared, down, changed)) {
 		lost(h)
 	}
 	p.refitFallbacks(down, changed)
@@ -74,7 +78,7 @@ func (p *Planner) needsOf(spec *wire.Part) []plan.Need {
 	return p.lots.Needs(e.Needs)
 }
 
-// mostShifts bounds how often one Rebook lays a hold down again for another's sake.
+// mostShifts bounds how often one Rebook lays a hold down again for another's sake. A look through all the holds counts too.
 const mostShifts = 4096
 
 // shiftFor lets a hold that has found no room choose before those that overlap it. It reports whether
@@ -94,6 +98,9 @@ func (p *Planner) shiftFor(h *Hold, holds []*Hold, down []int32, changed func(*H
 func (p *Planner) shiftAlong(h *Hold, holds []*Hold, tried map[*Hold]bool, down []int32, changed func(*Hold), shifts *int) bool {
 	if tried[h] = true; p.refit(h, down, changed, p.anyNodes) {
 		return true
+	}
+	if *shifts -= len(holds) / holdsInStep; *shifts <= 0 {
+		return false
 	}
 	own := h.SpanOf(h.Claims()[0])
 	for _, next := range holds {
@@ -135,6 +142,9 @@ func (s Span) overlaps(other Span) bool { return s.From < other.Until && other.F
 // shiftAround lifts the holds that overlap a span, has lay take its room, and lays them down again at their own times. It
 // reports whether all then have room. If not it leaves them as they were, and the caller must undo lay.
 func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []int32, changed func(*Hold), shifts *int) bool {
+	if *shifts -= len(holds) / holdsInStep; *shifts <= 0 {
+		return false
+	}
 	var others []*Hold
 	for _, other := range holds {
 		if slices.ContainsFunc(other.spans, own.overlaps) {
