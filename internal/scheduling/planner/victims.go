@@ -99,11 +99,22 @@ type evictable struct {
 	// line has them as free nodes, and any is set unless there are none.
 	line *plan.Timeline
 	any  bool
+	// The line does not rise after lastRise.
+	lastRise int64
 }
 
 func (p *Planner) evictable(now int64) evictable {
 	if p.memo.evictable == nil {
-		e := &evictable{line: p.uncovered(p.freedIn(tellingTime, now), p.reservations.list)}
+		freed := p.freedIn(tellingTime, now)
+		e := &evictable{line: p.uncovered(freed, p.reservations.list), lastRise: plan.Never}
+		if e.line == freed {
+			e.lastRise = now
+			for _, v := range p.listVictims(now) {
+				for _, s := range v.Spans {
+					e.lastRise = max(e.lastRise, s.From+int64(tellingTime))
+				}
+			}
+		}
 		for lot := range int32(len(p.capacity)) {
 			e.any = e.any || e.line.StepEnd(lot, now) != plan.Never
 		}
@@ -181,6 +192,12 @@ func (p *pass) evictableFor(pt *part) overlooked {
 	if looks := state == asked || pt.claimsRoom(p.now) || pt.hold == nil && state.inLine(); !looks {
 		return overlooked{}
 	}
+	if pt.hold != nil && state != asked { // Each looks at all the others, so only the first may seek a move over them.
+		if p.lifts <= 0 {
+			return overlooked{}
+		}
+		p.lifts -= len(p.planner.holds.placed)
+	}
 	if p.quotes {
 		spans = p.planner.endedRoom(p.now)
 	}
@@ -207,7 +224,7 @@ func (p *pass) evictableFor(pt *part) overlooked {
 
 // clearBy is that of a quote, for a part whose span would begin at a time.
 func (p *pass) clearBy(pt *part, at int64) int64 {
-	if !pt.spec.Evicts {
+	if !pt.spec.Evicts || at != p.now && at-int64(core.ArmAhead) > p.evictable.lastRise {
 		return 0
 	}
 	return clearByOf(p.evictable.line, len(p.capacity), at, p.now)
