@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -24,8 +26,9 @@ func (g *Gateway) seekKeys(ctx context.Context, requests ...*tuttiv1.SubmitReque
 	if !slices.ContainsFunc(requests, unsought) {
 		return answers
 	}
-	ctx, cancel := context.WithTimeout(ctx, seekPatience)
-	defer cancel()
+	// A large batch may take longer than seekPatience in all, so that counts from the last answer.
+	var answered atomic.Pointer[time.Time]
+	answered.Store(new(time.Now()))
 	var all errgroup.Group
 	all.SetLimit(keysAtOnce)
 	for i, r := range requests {
@@ -35,7 +38,12 @@ func (g *Gateway) seekKeys(ctx context.Context, requests ...*tuttiv1.SubmitReque
 		all.Go(func() error {
 			question := proto.CloneOf(r)
 			question.Spec.User = cmp.Or(r.Spec.User, caller.User)
+			ctx, cancel := context.WithDeadline(ctx, answered.Load().Add(seekPatience))
+			defer cancel()
 			job, err := g.seek.Seek(ctx, question)
+			if ctx.Err() == nil {
+				answered.Store(new(time.Now()))
+			}
 			if answers[i].err = err; job != nil {
 				answers[i].build = func() proto.Message { return &tuttiv1.SubmitResponse{Job: job} }
 			}
