@@ -35,7 +35,8 @@ type Options struct {
 	SiteFile string
 	// Out is an existing folder. The site's disks are inside it during the run.
 	Out string
-	// AgentsPerProcess is launch.Options's.
+	// Binary and AgentsPerProcess are launch.Options's.
+	Binary           string
 	AgentsPerProcess int
 	// Keep leaves the site's folder behind.
 	Keep     bool

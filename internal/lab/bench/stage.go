@@ -59,7 +59,7 @@ func (s *stage) within(dir string, f *facility.Facility) string {
 func (s *stage) up(ctx context.Context, o Options) error {
 	s.sites = make([]*launch.Site, len(s.All))
 	return s.each(func(i int, f *facility.Facility) (err error) {
-		own := launch.Options{Dir: s.within(s.dir, f), SiteFile: o.SiteFile, Test: true, Simulated: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess}
+		own := launch.Options{Dir: s.within(s.dir, f), SiteFile: o.SiteFile, Binary: o.Binary, Test: true, Simulated: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess}
 		if len(s.config.Facilities) > 0 {
 			own.SiteFile = own.Dir + "+site.toml"
 			err = f.WriteFile(own.SiteFile, o.SiteFile)

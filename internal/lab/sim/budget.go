@@ -16,8 +16,14 @@ func (s observedScheduler) Advance() core.Time {
 	if l := s.life; l.work > batchBudget {
 		l.sim.fail("one batch of %s read, wrote or sent %d rows and messages, which would unseat a real leader", l.actor.name, l.work)
 	}
-	s.life.work = 0
+	s.life.sim.longestBatch, s.life.work = max(s.life.sim.longestBatch, s.life.work), 0
 	return due
+}
+
+// LongestBatch returns the most rows and messages that any has read, written and sent since the last call, in full mode.
+func (s *Sim) LongestBatch() (steps int) {
+	steps, s.longestBatch = s.longestBatch, 0
+	return steps
 }
 
 func (e *observedEnv) Get(key core.Key, row proto.Message) bool {

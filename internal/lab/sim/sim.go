@@ -95,6 +95,8 @@ type backend interface {
 // A Sim is one simulated site. It belongs to one goroutine. Its exported methods
 // take and give times in seconds from the trace's zero.
 type Sim struct {
+	longestBatch int
+
 	loop
 	site    *site.Site
 	trace   *trace.Trace
