@@ -91,7 +91,7 @@ func (r *Routes) Watch(ctx context.Context) {
 
 // try leaves it to the kernel to give up on an address, so a pause of this process is not taken for a cut.
 func (r *Routes) try(addresses []string) {
-	dialer := net.Dialer{Timeout: probePatience, Control: func(_, _ string, raw syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: probePatience, KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { setOption(fd, unix.TCP_USER_TIMEOUT, secondTry.Milliseconds()) })
 	}}
 	var tries sync.WaitGroup

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -42,12 +44,20 @@ func (w *watchdog) watchRoutes(first *wire.Endpoint) {
 	}
 	if watch.HasOtherShares(w.order) && !watch.InSlurmJob(w.order) {
 		go w.routes.nodes.Watch(context.Background())
+		var surveyed *wire.Roster
 		go w.followLayout(func() bool {
 			roster := findRoster(w.folder, w.memory)
 			for ; roster == nil && len(w.order.Setting.Cpus) > len(w.order.Nodes); roster = findRoster(w.folder, w.memory) {
 				time.Sleep(killRetry)
 			}
-			return step.Survey(cmp.Or(roster, &wire.Roster{Endpoints: []*wire.Endpoint{{}}}), first, &w.routes.nodes, step.PieceAddresses(w.order)...)
+			roster = cmp.Or(roster, &wire.Roster{Endpoints: []*wire.Endpoint{{}}})
+			// Other news changes the layout too, above all just as the script starts.
+			if !proto.Equal(roster, surveyed) && !step.Survey(roster, first, &w.routes.nodes, step.PieceAddresses(w.order)...) {
+				surveyed = nil // Some nodes may have taken this one up.
+				return false
+			}
+			surveyed = roster
+			return true
 		})
 	}
 	if nearPieces(w.order) != nil {
