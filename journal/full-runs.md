@@ -5,3 +5,4 @@ Each is of `.ci/run` on a fresh clone, on 32 cores, with no wait for a calm host
 | Commit | Minutes | CPU-seconds that the host kept | Result |
 | --- | --- | --- | --- |
 | e1d997f1 | 22 | about 1,370 | Four tests failed. `TestBareCallsMakeOneJobOfAKey` and `TestAScriptRunsAsItsOwnerOrNotAtAll` met changes that had not been run against them. `TestBridgeRunsNoWorkflowAgainThatCompletedOnANodeWhichStaysSilent` ran a script twice. The client's test of keys is in [tests apart](tests-apart.md) |
+| 69cfa40e | 25 | not kept | Passed |

@@ -83,3 +83,30 @@ We had expected the forwarders to halve the start. They halved the script's mach
 
 A first run of the same size was lost, but for the machines' load and three runs' totals. We gave the machines back in the same breath as we fetched their files, and the one with the ranks' times was too large to fetch.
 That load showed the script's machine at 3.5 of its 4 cores while the rest idled, and we chose the forwarders by that. So the table for the older program was made afterwards, in the second run.
+
+# With the launch ready before T
+
+## On one machine, before
+
+`benchmarks/wide-here` ran 224 agents on an idle machine of 32 cores, with the program of 2c5ccf3a. Each cell is the median of three medians of three runs, in ms: half of the nodes, 90%, and the last.
+
+| phase | from a promised T | from the submission, for a start at once |
+| --- | --- | --- |
+| a node's watchdog starts | before T | 184, 240, 291 |
+| its listener starts | 10, 12, 210 | 304, 340, 480 |
+| the script starts | 197 | 470 |
+| a node's supervisor starts | 756, 872, 892 | 954, 1,024, 1,034 |
+| **its rank runs** | 997, 1,060, **1,090** | 1,150, 1,208, **1,305** |
+| the cores were computing, until the 90% | 90%, or 126 ms a node | 89%, or 150 ms a node |
+
+The cores were busy and the disk idle, so each node needs less to do. The last were last because they had to wait for a core.
+The limit is 224 starts of the rank, at about 5 ms each on 32 cores, after those of the script and `srun`: about 50 ms.
+
+The fixes of format 9 had cost nothing that shows. In turn with 2c5ccf3a, 69cfa40e took 1,063 to 1,123 ms against 989 to 1,176 with a smaller rank,
+and finished 2,681 to 3,039 workflows a second against 2,358 to 2,990. Its `srun` had 91 MB, against 72.
+
+## The second question for separate machines
+
+On one machine the start is bound by CPU, and on separate ones it was bound by three waits for the slowest node. With [the launch](a-step-that-is-ready.md) ready before T, what is left there, from a promised T and from
+a submission? And how does it grow with the nodes, from 18 to 576, and to 2,304 with four agents to a core? One machine cannot tell, since its time grows with the nodes whatever we do.
+The smallest cluster that answers this is the same as before: a core for each of 576 nodes, and four machines for the schedulers and the client.
