@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -41,6 +42,8 @@ type figures struct {
 	// atOnce has the workflows whose pieces alone all started within 5 s, and ordinary the new jobs of the users who have workflows.
 	workflows, wide, atOnce, ordinary pair
 	stages                            [stages]float64
+	// with and without have each workflow's wait.
+	with, without []float64
 	// firstError is how far the first T was after the start, over those that started.
 	firstError, started                           float64
 	late, broken, pointsLost, atGate, calls, runs float64
@@ -81,6 +84,7 @@ func compare(coupled, uncoupled *record.Record, lead float64, wide int) figures 
 			continue
 		}
 		f.workflows.add(wait)
+		f.with, f.without = append(f.with, wait.coupled), append(f.without, wait.uncoupled)
 		if int(s.Pieces[0].Nodes+s.Pieces[1].Nodes) >= wide {
 			f.wide.add(wait)
 		}
@@ -118,6 +122,7 @@ func (f *figures) divide(due, start, stop float64, promises []record.Promise, le
 
 func (f *figures) add(g figures) {
 	f.workflows.add(g.workflows)
+	f.with, f.without = append(f.with, g.with...), append(f.without, g.without...)
 	f.wide.add(g.wide)
 	f.atOnce.add(g.atOnce)
 	f.ordinary.add(g.ordinary)
@@ -128,14 +133,17 @@ func (f *figures) add(g figures) {
 	f.pointsLost, f.atGate, f.calls, f.runs = f.pointsLost+g.pointsLost, f.atGate+g.atGate, f.calls+g.calls, f.runs+g.runs
 }
 
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+
 func printFigures(name string, all []figures) error {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(out, "%s\tunstarted\tworkflows' wait\twide ones'\twhere pieces start at once\tordinary jobs'\tpoints lost\tat the gate\tlate\ttaken back\tcalls/s\t"+
+	fmt.Fprintf(out, "%s\tunstarted\tworkflows' wait\tmedians\twide ones'\twhere pieces start at once\tordinary jobs'\tpoints lost\tat the gate\tlate\ttaken back\tcalls/s\t"+
 		"s before a hold\tin lost holds\tfor nodes\tto start\tfirst T's error\n", name)
 	row := func(title any, f figures) {
-		fmt.Fprintf(out, "%v\t%.0f\t%v\t%v\t%v\t%v\t%.1f\t%.1f\t%.0f\t%.0f\t%.1f\t", title, f.workflows.count-f.started, f.workflows, f.wide, f.atOnce, f.ordinary, f.pointsLost/f.runs, f.atGate/f.runs, f.late, f.broken, f.calls/f.runs)
+		fmt.Fprintf(out, "%v\t%.0f\t%v\t%.0f/%.0f s\t%v\t%v\t%v\t%.2f\t%.2f\t%.0f\t%.0f\t%.1f\t", title, f.workflows.count-f.started, f.workflows, median(f.with), median(f.without),
+			f.wide, f.atOnce, f.ordinary, f.pointsLost/f.runs, f.atGate/f.runs, f.late, f.broken, f.calls/f.runs)
 		for _, seconds := range f.stages {
-			fmt.Fprintf(out, "%.0f\t", seconds/f.workflows.count)
+			fmt.Fprintf(out, "%.1f\t", seconds/f.workflows.count)
 		}
 		fmt.Fprintf(out, "%.0f\n", f.firstError/f.started)
 	}

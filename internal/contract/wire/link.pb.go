@@ -2833,7 +2833,10 @@ type Nudge struct {
 	// Keeps says that the child keeps room for the part, until it is asked or declined, or a second has passed.
 	Keeps bool `protobuf:"varint,3,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// HopeLost makes it no hint, but says that the hold has no room at its Hope. A Commit with an empty one answers it.
-	HopeLost      bool `protobuf:"varint,110,opt,name=hope_lost,json=hopeLost,proto3" json:"hope_lost,omitempty"`
+	HopeLost bool `protobuf:"varint,110,opt,name=hope_lost,json=hopeLost,proto3" json:"hope_lost,omitempty"`
+	// Overtaken says that the hold with this revision keeps the part from a much better start. The parent drops it, unless it
+	// has promised that hold's start. Only a bridge sends this.
+	Overtaken     bool `protobuf:"varint,111,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2892,6 +2895,13 @@ func (x *Nudge) GetKeeps() bool {
 func (x *Nudge) GetHopeLost() bool {
 	if x != nil {
 		return x.HopeLost
+	}
+	return false
+}
+
+func (x *Nudge) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
 	}
 	return false
 }
@@ -5733,12 +5743,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aDecline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05apart\x18\x02 \x01(\bR\x05apart\x12\x12\n" +
-	"\x04lone\x18\x03 \x01(\bR\x04lone\"h\n" +
+	"\x04lone\x18\x03 \x01(\bR\x04lone\"\x86\x01\n" +
 	"\x05Nudge\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x14\n" +
 	"\x05keeps\x18\x03 \x01(\bR\x05keeps\x12\x1b\n" +
-	"\thope_lost\x18n \x01(\bR\bhopeLost\"\xdb\x01\n" +
+	"\thope_lost\x18n \x01(\bR\bhopeLost\x12\x1c\n" +
+	"\tovertaken\x18o \x01(\bR\tovertaken\"\xdb\x01\n" +
 	"\x04Hold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +

@@ -33,6 +33,9 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 		// A call that was slow to come says less than the earlier ones did.
 		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
+	if xp("call") && p.hold.row.Phase == launched && p.row.Incarnation != m.Incarnation {
+		p.seen = now
+	}
 	b.keepWatch()
 	p.waiting, p.heard, p.offset, b.hearing.called = call, now, offset, now
 	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))

@@ -16,6 +16,8 @@ func (n *negotiator) takeNudge(l *link, m *wire.Nudge) {
 	case w == nil:
 	case m.HopeLost:
 		n.endHope(w)
+	case m.Overtaken:
+		n.overtake(w, m.Revision)
 	case m.Revision == w.row.Revision || m.Job != w.id:
 		if m.Keeps && w.menu == nil {
 			pt.keptAt = n.env.Now()
@@ -24,6 +26,18 @@ func (n *negotiator) takeNudge(l *link, m *wire.Nudge) {
 		n.excuse(w, pt)
 		n.noteTurn(w, pt)
 		n.wake(w)
+	}
+}
+
+// overtake drops a start that has yet to be promised, and asks again. Testing a hold on Slurm takes up to a pass
+// of its backfill, and meanwhile lower jobs would get the nodes that come free.
+func (n *negotiator) overtake(w *workflow, revision uint32) {
+	switch {
+	case w.phase == holding && w.round.revision == revision:
+		n.dropRound(w)
+		n.wake(w)
+	case w.phase == confirming && w.row.Revision == revision:
+		n.attempts.giveUp(w, "nodes have come free for an earlier start")
 	}
 }
 
