@@ -36,6 +36,9 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 	if xp("call") && p.hold.row.Phase == launched && p.row.Incarnation != m.Incarnation {
 		p.seen = now
 	}
+	if xp("hurry") && p.hold.row.Phase == launched && p.row.Incarnation != m.Incarnation {
+		b.hurry = true
+	}
 	b.keepWatch()
 	p.waiting, p.heard, p.offset, b.hearing.called = call, now, offset, now
 	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))

@@ -38,6 +38,10 @@ func (b *book) inspect(h *hold) {
 		return
 	}
 	b.noteOvertaking(h)
+	if h.row.Kept == 0 && b.isOvertaken(h) {
+		b.giveUp(h, "its nodes have come free sooner")
+		return
+	}
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) || b.isOvertaken(h) {
 			b.noteReservation(h, h.refused[r.Number])

@@ -69,10 +69,17 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 
 // isOvertaken reports whether a move that is being tested keeps the workflow from a much better one, as when a job has ended early.
 func (b *book) isOvertaken(h *hold) bool {
-	if xp("move") || h.row.Kept == 0 || !h.owesHeld || h.hasPassed(h.row.Tentative.Reservation) {
+	r := h.untested()
+	if r == nil || h.row.Committed == nil || h.hasPassed(r) || h.row.Kept == 0 && !xp("own") || h.row.Kept != 0 && xp("move") {
 		return false
 	}
 	o := b.line.lookAtRank(h.row.Part)
+	if (h.row.Kept == 0 || xp("near")) && o.start.Sub(b.env.Now()) > b.view.lead(h.row.Part)+launchAhead {
+		return false
+	}
+	if start := core.Time(cmp.Or(h.row.Tentative, h.row.Committed).Start); xp("bind") && start.Sub(h.test.soonest) >= core.MoveGain(start.Sub(b.env.Now())) {
+		return false
+	}
 	return o.turn && h.test.soonest.Sub(o.start) >= core.MoveGain(h.test.soonest.Sub(b.env.Now()))
 }
 
