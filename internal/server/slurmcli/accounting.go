@@ -35,7 +35,7 @@ func readAccounting(all record, partitions string) accounting {
 		partitionQOS: record{}, weights: record{},
 	}
 	if all["AccountingStorageType"] == "accounting_storage/slurmdbd" {
-		a.leaves, a.payerFields = map[string]bridge.Leave{}, []string{"QOS"}
+		a.leaves, a.payerFields = map[string]bridge.Leave{}, []string{"QOS", "Account"}
 	}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
@@ -69,32 +69,28 @@ func (c *Client) readQOSFlags(a *accounting) {
 }
 
 // addLimits gives each probe, and each job that may start before a part, the limits of its account, QOS and partition.
-func (c *Client) addLimits(s *bridge.Scan, config *config) error {
+func (c *Client) addLimits(s *bridge.Scan, config *config, jobs []record) error {
 	isProbe := func(j bridge.Job) bool { return strings.HasPrefix(j.Label, "rank-") && j.State < bridge.Running }
 	if !config.enforced || !slices.ContainsFunc(s.Jobs, isProbe) {
 		return nil
 	}
-	records, err := c.list("squeue", []string{"JobID", "UserName", "Account", "QOS", "Partition"}, "--all", "--states=PD")
-	if err != nil {
-		return err
-	}
 	output, err := c.ask("scontrol", "--oneliner", "show", "assoc_mgr", "flags=assoc,qos")
-	payers, probes := make(map[uint64]payer, len(records)), map[payer]float64{}
-	for _, r := range records {
-		partition, _, _ := strings.Cut(r["Partition"], ",")
-		payers[uint64(r.number("JobID"))] = payer{association{r["Account"], r["UserName"], partition}, r["QOS"]}
+	records := make(map[uint64]record, len(jobs))
+	for _, r := range jobs {
+		records[uint64(r.number("JobID"))] = r
 	}
-	for _, j := range s.Jobs {
-		if isProbe(j) {
-			probes[payers[j.ID]]++
+	payers, probes := map[int]payer{}, map[payer]float64{}
+	for i, j := range s.Jobs {
+		if r := records[j.ID]; isProbe(j) || j.State < bridge.Running && j.Nodes != nil {
+			partition, _, _ := strings.Cut(r["Partition"], ",")
+			if payers[i] = (payer{association{r["Account"], c.nameOf(r[ownerField]), partition}, r["QOS"]}); isProbe(j) {
+				probes[payers[i]]++
+			}
 		}
 	}
 	ledger, limits := readLedger(output), map[payer][]bridge.Limit{}
-	for i, j := range s.Jobs {
-		p, pending := payers[j.ID]
-		if _, known := limits[p]; !pending && isProbe(j) {
-			s.Jobs[i].State = bridge.Over // It has gone meanwhile, and must not pass for one with no limits.
-		} else if !known && pending && (isProbe(j) || j.Nodes != nil) {
+	for i, p := range payers {
+		if _, known := limits[p]; !known {
 			limits[p] = tally{&config.accounting, s.Classes, p.partition, probes[p]}.limits(ledger.holdersFor(p, &config.accounting))
 		}
 		s.Jobs[i].Limits = limits[p]

@@ -171,7 +171,7 @@ func (r record) receipt(label string) *wire.PilotReceipt {
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
 	j.LacksLicence, j.TooLong = j.Reason == "Licenses", j.Label != "" && tooLong.MatchString(j.Reason)
-	j.Totals = countGPUs(r["tres-per-job"]) > 1 || wantsGPUs.MatchString(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
+	j.Totals = countGPUs(r["tres-per-job"]) > 1 || asksForGPUs(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
 	for term := range strings.SplitSeq(strings.Trim(r["Feature"], "[]"), "&") {
 		feature, count, _ := strings.Cut(term, "*")
 		if nodes, _ := strconv.ParseInt(count, 10, 32); nodes > 0 { // Most have none.

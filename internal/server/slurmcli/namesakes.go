@@ -35,12 +35,13 @@ func (c *Client) markNamesakes(jobs []record, pilots map[bridge.JobID]string) {
 	c.mu.Unlock()
 	// The pulse goes first, since a reaper that misses it sweeps.
 	isPulse := func(r record) bool { return c.labelOfJob(r) == bridge.Pulse }
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(r record) bool { return c.labelOfJob(r) == "" })
 	pulses := slices.DeleteFunc(slices.Clone(jobs), func(r record) bool { return !isPulse(r) })
 	for _, r := range append(pulses, slices.DeleteFunc(slices.Clone(jobs), isPulse)...) {
 		// A comment says more than a folder. A piece whose receipt is missed gets a false verdict, and a rank job would be submitted again.
 		label := c.labelOfJob(r)
 		moved := r[folderField] != "/" && r.receipt(label) == nil && r["Comment"] != rankComment
-		if label == "" || !moved && (label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver)) {
+		if !moved && (label == bridge.Pulse || label == starterLabel || r.time("StartTime") > now().Add(forEver)) {
 			continue
 		}
 		is, known := c.namesakes[r.jobID()]

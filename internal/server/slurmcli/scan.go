@@ -84,7 +84,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 	if err := c.checkSight(s, config, known); err != nil {
 		return nil, err
 	}
-	return s, c.addLimits(s, config)
+	return s, c.addLimits(s, config, said.jobs)
 }
 
 // existing returns those of some partitions that Slurm has, and covered adds the bridge's own.

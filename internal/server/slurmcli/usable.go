@@ -61,12 +61,12 @@ func readRequest(r record) request {
 	q := request{
 		partitions: r["Partition"], excluded: r.text("ExcNodes"), features: r.text("Feature"), cpus: r.number("MinCpus"),
 	}
-	if wantsGPUs.MatchString(resources) {
+	if asksForGPUs(resources) {
 		// A count for the whole job may be spread over more nodes than squeue shows.
 		q.gpus = max(1, countGPUs(r["tres-per-node"]), countGPUs(r["tres-per-task"]))
-	}
-	for _, match := range gpuType.FindAllStringSubmatch(resources, -1) {
-		q.gpuTypes += ":" + match[1] + ","
+		for _, match := range gpuType.FindAllStringSubmatch(resources, -1) {
+			q.gpuTypes += ":" + match[1] + ","
+		}
 	}
 	if match := amount.FindStringSubmatch(r["MinMemory"]); match != nil {
 		size, _ := strconv.ParseFloat(match[1], 64)
@@ -84,9 +84,14 @@ func readRequest(r record) request {
 	return q
 }
 
+// asksForGPUs is quick for the many jobs that do not.
+func asksForGPUs(resources string) bool {
+	return strings.Contains(resources, "gpu") && wantsGPUs.MatchString(resources)
+}
+
 func countGPUs(resources string) (count int) {
-	if match := wantsGPUs.FindStringSubmatch(resources); match != nil {
-		count, _ = strconv.Atoi(match[1]) // It may give none.
+	if asksForGPUs(resources) {
+		count, _ = strconv.Atoi(wantsGPUs.FindStringSubmatch(resources)[1]) // It may give none.
 	}
 	return count
 }
