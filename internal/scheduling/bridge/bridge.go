@@ -57,6 +57,8 @@ type shared struct {
 	scanTime time.Duration
 	// lullUntil is when backfill may next be in the middle of a pass.
 	lullUntil core.Time
+	// batchDue is set until the errands that have waited for that lull have been run.
+	batchDue bool
 	// scans counts those that have begun, and viewed is the count that the view's made it.
 	scans, viewed uint64
 	// trouble is why the scan after it failed, or "".

@@ -58,7 +58,7 @@ func (c *clerk) advance() core.Time {
 	}
 	now, due := c.env.Now(), c.back.Add(c.period())
 	var errands []errand
-	if (c.changed || now >= due) && c.view != nil && c.trouble == "" {
+	if (c.changed || now >= min(due, c.nextBatch())) && c.view != nil && c.trouble == "" {
 		c.changed, errands = false, c.timely(c.errands(), now >= due || c.hurry)
 	}
 	switch {
@@ -72,7 +72,7 @@ func (c *clerk) advance() core.Time {
 		c.visit(nil)
 	case c.large():
 		// The pulse needs no scan.
-		return min(due, c.pulseMeanwhile())
+		return min(due, c.nextBatch(), c.pulseMeanwhile())
 	default:
 		return due
 	}

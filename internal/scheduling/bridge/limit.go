@@ -98,7 +98,11 @@ func (p *piece) adjustLimit(j *Job) []errand {
 	case !h.queued() && (p.endsTooSoon(j) && (h.row.Phase == launched || p.gaveLimit(j)) || h.row.Phase == launched && j.End > p.reservedEnd()):
 		// Slurm moves the end by the time that its nodes took to boot. After go this only repairs a crash of Slurm, or a suspension.
 		end := p.reservedEnd()
-		return []errand{{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}}
+		e := errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}
+		if h.row.Phase == launched && p.latest == nil {
+			e.urgency = nextVisit // The pilot's first call brings one.
+		}
+		return []errand{e}
 	case p.endsTooLate(j):
 		end := p.lastEnd()
 		if h.queued() {

@@ -9,7 +9,7 @@ import (
 
 // A scan of a large cluster costs a second of CPU, and any change to a reservation ends backfill's pass for everyone.
 // So there the bridge scans seldom unless a pilot is starting or ending. It changes far-off reservations in batches,
-// each in the lull just after a pass. A plain account always asks seldom. journal/a-cheaper-bridge.md has the figures.
+// one in each lull between passes. A plain account always asks seldom. journal/a-cheaper-bridge.md has the figures.
 
 const (
 	// A cluster is left alone for restPerItem for each job and node that a scan lists, up to longestRest.
@@ -19,8 +19,10 @@ const (
 	quietPeriod = time.Minute
 	// Backfill gets through a queue of up to shortQueue before it lets any change in.
 	shortQueue = 1000
-	// lullTime is how long after a scan that shows a new pass the next is taken not to begin.
-	lullTime = 8 * time.Second
+	// lullTime is how long after a scan that shows a new pass the next is taken not to begin. Moves
+	// are offered until roundTime before its end, when all that they and others have called for is done.
+	lullTime  = 8 * time.Second
+	roundTime = time.Second
 )
 
 // An urgency says how long an errand can wait on a large cluster.
@@ -45,9 +47,20 @@ func (s *shared) large() bool {
 	return s.view != nil && !s.view.Unprivileged && s.view.pace() > 2*busyPeriod
 }
 
-// inLull reports whether a change to a reservation is unlikely to cut a pass short.
+// deep reports whether a change to a reservation can cut a pass short.
+func (s *shared) deep() bool { return s.large() && len(s.view.queue) > shortQueue }
+
+// inLull reports whether a far-off move that is offered now would be made soon.
 func (s *shared) inLull() bool {
-	return !s.large() || len(s.view.queue) <= shortQueue || s.env.Now() < s.lullUntil
+	return !s.deep() || s.batchDue && s.env.Now() < s.lullUntil.Add(-roundTime)
+}
+
+// nextBatch is when the errands that wait for a lull are run.
+func (s *shared) nextBatch() core.Time {
+	if s.batchDue && s.trouble == "" {
+		return s.lullUntil
+	}
+	return core.Never
 }
 
 // betweenLulls is the longest that one is waited for.
@@ -62,17 +75,22 @@ func (s *shared) canAwaitLull(from core.Time) bool {
 func (c *clerk) noteLull() {
 	v := c.view
 	c.plans = max(len(v.starts), c.plans*7/8)
-	if v.replanned && len(v.starts) >= c.plans*9/10 || c.back >= c.lullUntil.Add(v.betweenLulls()) {
-		c.lullUntil = c.back.Add(lullTime)
+	passed := v.replanned && len(v.starts) >= c.plans*9/10
+	if c.deep() && !c.batchDue && (passed || c.back >= c.lullUntil.Add(v.betweenLulls())) {
+		c.lullUntil, c.batchDue = c.back.Add(lullTime), true
 	}
 }
 
 // timely returns the errands for a visit now, which are none if all can wait. Due says that a scan is.
 func (c *clerk) timely(all []errand, due bool) []errand {
+	if c.env.Now() >= c.nextBatch() {
+		c.batchDue = len(all) > maxHolds
+	} else if c.deep() {
+		all = slices.DeleteFunc(all, func(e errand) bool { return e.urgency == nextLull })
+	}
 	if !c.large() {
 		return all[:min(len(all), maxErrands)]
 	}
-	all = slices.DeleteFunc(all, func(e errand) bool { return e.urgency == nextLull && !c.inLull() })
 	if !due && !slices.ContainsFunc(all, func(e errand) bool { return e.urgency != nextVisit }) {
 		return nil
 	}

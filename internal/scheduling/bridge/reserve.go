@@ -25,8 +25,8 @@ func reserve(h *hold, r *reservation) errand {
 		do:   func(s Slurm) error { return s.Reserve(made, user) },
 		done: func(err error) { h.refused[r.Number] = err },
 	}
-	if h.row.Kept == 0 && h.canAwaitLull(made.From) {
-		e.urgency = nextLull // Nothing has been promised yet.
+	if r == h.untested() && h.canAwaitLull(made.From) && (h.row.Kept == 0 || h.batchDue) {
+		e.urgency = nextLull // Its start has not been promised yet. A move cannot wait for a lull that has yet to begin.
 	}
 	return e
 }
