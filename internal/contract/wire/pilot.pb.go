@@ -219,7 +219,9 @@ type PilotCall struct {
 	// Guard, if set, names the node of a guard that calls because it cannot hear its pilot. Only the token, pass_on and
 	// swept are then set, and swept is of that node alone. The answer has kill once the piece is over, and dismissed
 	// once nothing more is wanted of the guard.
-	Guard         string `protobuf:"bytes,17,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard string `protobuf:"bytes,17,opt,name=guard,proto3" json:"guard,omitempty"`
+	// Briefed says how much it has of a task that comes ahead. It has no data.
+	Briefed       *Brief `protobuf:"bytes,18,opt,name=briefed,proto3" json:"briefed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,75 @@ func (x *PilotCall) GetGuard() string {
 	return ""
 }
 
+func (x *PilotCall) GetBriefed() *Brief {
+	if x != nil {
+		return x.Briefed
+	}
+	return nil
+}
+
+// A Brief is a stretch of an encoded Task that is too large for one answer.
+type Brief struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Digest is the SHA-256 of all of it.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Offset        int64  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Brief) Reset() {
+	*x = Brief{}
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Brief) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Brief) ProtoMessage() {}
+
+func (x *Brief) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Brief.ProtoReflect.Descriptor instead.
+func (*Brief) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Brief) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Brief) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Brief) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Staging is how far a stage-in has come.
 type Staging struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +484,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +496,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +509,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Staging) GetOver() bool {
@@ -474,7 +545,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +557,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +570,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Findings) GetExplained() bool {
@@ -567,14 +638,16 @@ type PilotOrders struct {
 	Begin  bool     `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
 	Places []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
 	// Stage has it run the prepare command of this job on every node.
-	Stage         *StartShare `protobuf:"bytes,260,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage *StartShare `protobuf:"bytes,260,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Brief is the next stretch of its task. Beside start or stage it has only the digest, and stands for their task.
+	Brief         *Brief `protobuf:"bytes,8,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PilotOrders) Reset() {
 	*x = PilotOrders{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +659,7 @@ func (x *PilotOrders) String() string {
 func (*PilotOrders) ProtoMessage() {}
 
 func (x *PilotOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +672,7 @@ func (x *PilotOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotOrders.ProtoReflect.Descriptor instead.
 func (*PilotOrders) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PilotOrders) GetStart() *StartShare {
@@ -686,6 +759,13 @@ func (x *PilotOrders) GetStage() *StartShare {
 	return nil
 }
 
+func (x *PilotOrders) GetBrief() *Brief {
+	if x != nil {
+		return x.Brief
+	}
+	return nil
+}
+
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
 // forgets a job that is over, so the pilot leaves this as the comment of a held job.
 type PilotReceipt struct {
@@ -704,7 +784,7 @@ type PilotReceipt struct {
 
 func (x *PilotReceipt) Reset() {
 	*x = PilotReceipt{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +796,7 @@ func (x *PilotReceipt) String() string {
 func (*PilotReceipt) ProtoMessage() {}
 
 func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +809,7 @@ func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotReceipt.ProtoReflect.Descriptor instead.
 func (*PilotReceipt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PilotReceipt) GetShare() *ShareState {
@@ -789,7 +869,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\faddress_file\x18\x1e \x01(\tR\vaddressFile\x12\x18\n" +
 	"\aaccount\x18\x1f \x01(\tR\aaccount\x12\x16\n" +
 	"\x06keeper\x18  \x01(\tR\x06keeper\x12#\n" +
-	"\rtakes_profile\x18! \x01(\bR\ftakesProfile\"\x93\x05\n" +
+	"\rtakes_profile\x18! \x01(\bR\ftakesProfile\"\xc0\x05\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -816,7 +896,12 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"delivering\x18\x10 \x01(\bR\n" +
 	"delivering\x12\x14\n" +
-	"\x05guard\x18\x11 \x01(\tR\x05guardJ\x04\b\x05\x10\x06\"7\n" +
+	"\x05guard\x18\x11 \x01(\tR\x05guard\x12+\n" +
+	"\abriefed\x18\x12 \x01(\v2\x11.tutti.wire.BriefR\abriefedJ\x04\b\x05\x10\x06\"K\n" +
+	"\x05Brief\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"7\n" +
 	"\aStaging\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xd5\x01\n" +
@@ -826,7 +911,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12&\n" +
 	"\x0ffailed_in_doubt\x18\x06 \x01(\bR\rfailedInDoubt\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\xb2\x03\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xdb\x03\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -839,7 +924,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\x12\x15\n" +
 	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\x12*\n" +
 	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12-\n" +
-	"\x05stage\x18\x84\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05stage\"\xb0\x01\n" +
+	"\x05stage\x18\x84\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05stage\x12'\n" +
+	"\x05brief\x18\b \x01(\v2\x11.tutti.wire.BriefR\x05brief\"\xb0\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
@@ -859,43 +945,46 @@ func file_tutti_wire_pilot_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_pilot_proto_rawDescData
 }
 
-var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_wire_pilot_proto_goTypes = []any{
 	(*PilotTicket)(nil),  // 0: tutti.wire.PilotTicket
 	(*PilotCall)(nil),    // 1: tutti.wire.PilotCall
-	(*Staging)(nil),      // 2: tutti.wire.Staging
-	(*Findings)(nil),     // 3: tutti.wire.Findings
-	(*PilotOrders)(nil),  // 4: tutti.wire.PilotOrders
-	(*PilotReceipt)(nil), // 5: tutti.wire.PilotReceipt
-	(*ShareState)(nil),   // 6: tutti.wire.ShareState
-	(Outcome)(0),         // 7: tutti.wire.Outcome
-	(*Passage)(nil),      // 8: tutti.wire.Passage
-	(Basis)(0),           // 9: tutti.wire.Basis
-	(*StartShare)(nil),   // 10: tutti.wire.StartShare
-	(*Signals)(nil),      // 11: tutti.wire.Signals
-	(*Visit)(nil),        // 12: tutti.wire.Visit
-	(*Place)(nil),        // 13: tutti.wire.Place
+	(*Brief)(nil),        // 2: tutti.wire.Brief
+	(*Staging)(nil),      // 3: tutti.wire.Staging
+	(*Findings)(nil),     // 4: tutti.wire.Findings
+	(*PilotOrders)(nil),  // 5: tutti.wire.PilotOrders
+	(*PilotReceipt)(nil), // 6: tutti.wire.PilotReceipt
+	(*ShareState)(nil),   // 7: tutti.wire.ShareState
+	(Outcome)(0),         // 8: tutti.wire.Outcome
+	(*Passage)(nil),      // 9: tutti.wire.Passage
+	(Basis)(0),           // 10: tutti.wire.Basis
+	(*StartShare)(nil),   // 11: tutti.wire.StartShare
+	(*Signals)(nil),      // 12: tutti.wire.Signals
+	(*Visit)(nil),        // 13: tutti.wire.Visit
+	(*Place)(nil),        // 14: tutti.wire.Place
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
-	6,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
-	7,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
-	3,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
-	8,  // 3: tutti.wire.PilotCall.passage:type_name -> tutti.wire.Passage
-	2,  // 4: tutti.wire.PilotCall.staging:type_name -> tutti.wire.Staging
-	9,  // 5: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
-	10, // 6: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	7,  // 7: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	11, // 8: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	12, // 9: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
-	13, // 10: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
-	10, // 11: tutti.wire.PilotOrders.stage:type_name -> tutti.wire.StartShare
-	6,  // 12: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	3,  // 13: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
+	8,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
+	4,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
+	9,  // 3: tutti.wire.PilotCall.passage:type_name -> tutti.wire.Passage
+	3,  // 4: tutti.wire.PilotCall.staging:type_name -> tutti.wire.Staging
+	2,  // 5: tutti.wire.PilotCall.briefed:type_name -> tutti.wire.Brief
+	10, // 6: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
+	11, // 7: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	8,  // 8: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	12, // 9: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	13, // 10: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
+	14, // 11: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
+	11, // 12: tutti.wire.PilotOrders.stage:type_name -> tutti.wire.StartShare
+	2,  // 13: tutti.wire.PilotOrders.brief:type_name -> tutti.wire.Brief
+	7,  // 14: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	4,  // 15: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -913,7 +1002,7 @@ func file_tutti_wire_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_pilot_proto_rawDesc), len(file_tutti_wire_pilot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,6 +161,7 @@ func (f *flight) Call(call *wire.PilotCall) {
 
 // obey takes no longer lease while a node is dead, since every guard must have it first.
 func (f *flight) obey(orders *wire.PilotOrders) {
+	f.pilot.Unpack(orders)
 	if node, _ := f.job.Dead(); node != "" {
 		orders.Lease = 0
 	}

@@ -173,20 +173,24 @@ func (b *book) passOrders(p *piece) {
 			p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 		}
 	case row.Phase != going:
-		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
-			p.answer(&wire.PilotOrders{Stage: p.beginStageIn()})
+		if p.lacksTask() {
+			p.passBrief()
+		} else if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
+			stage := p.beginStageIn()
+			p.answerWithTask(&wire.PilotOrders{Stage: stage}, stage)
 		} else if row.Committed != nil && h.near() && !p.latest.Alerted {
 			p.answer(&wire.PilotOrders{Alert: true})
 		}
 	case p.latest.Lease == 0:
 		opens := h.start().Add(p.offset)
-		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
-			Job: h.id.Job, Attempt: h.id.Number, Task: p.task(), Lease: int64(core.LeaseStep),
+		start := &wire.StartShare{
+			Job: h.id.Job, Attempt: h.id.Number, Lease: int64(core.LeaseStep),
 			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(jobspec.StartDeadline(p.task())))},
 			Setting: &wire.Setting{
 				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
 			},
-		}})
+		}
+		p.answerWithTask(&wire.PilotOrders{Start: start}, start)
 	case p.lacksCue():
 		p.answer(&wire.PilotOrders{Begin: true})
 	case p.newSignals() != nil:

@@ -161,6 +161,8 @@ func (h *hold) lateness() trouble {
 		case j != nil && p.latest.GetMissing() != "":
 			node := short(p.latest.Missing)
 			return trouble{why: fmt.Sprintf("its Slurm job %d had no word from %s in time: is tutti installed there?", j.ID, node), node: node}
+		case j != nil && p.latest != nil && p.lacksTask():
+			return trouble{why: fmt.Sprintf("its script and inputs did not reach its Slurm job %d in time", j.ID)}
 		case j != nil && p.latest.GetStaging() != nil && p.isToStage():
 			return trouble{why: fmt.Sprintf("its Slurm job %d began too late for its prepare command", j.ID)}
 		case j != nil && !p.atGate():

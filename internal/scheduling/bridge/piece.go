@@ -41,6 +41,7 @@ type piece struct {
 	waiting *core.Call
 	// unneeded is set once the parent has had it stopped by itself, or in its turn. Each session repeats that.
 	unneeded bool
+	brief    brief
 	// visits wait for the next answer.
 	visits []*wire.Visit
 	// offset is the least by which the pilot's clock is ahead of site time.
@@ -199,7 +200,7 @@ func (p *piece) saveLastWord() {
 
 func (p *piece) atGate() bool {
 	j := p.job()
-	return p.latest.GetReady() && !p.isToStage() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j) && !p.misplaced(j)
+	return p.latest.GetReady() && !p.isToStage() && !p.lacksTask() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j) && !p.misplaced(j)
 }
 
 // lastRunning is the last time at which all of the piece is known to have been running.

@@ -125,6 +125,13 @@ func (b *book) claimPilots(m *wire.Hold) *hold {
 			!sameJobs(from.row.Part, b.withoutGrowth(m.Part, from.row.Part)) || core.Time(m.Start) > from.latestStart() {
 			continue
 		}
+		for i, p := range from.pieces {
+			p.setTask(m.Tasks[i])
+		}
+		if !from.atGate() {
+			b.wake(from) // The part has its turn again once its tasks have gone ahead.
+			return nil
+		}
 		queued := &rows.BridgeHold_Queued{Since: from.row.Queued.Since, Waiting: from.row.Part}
 		h := b.handOver(from, &rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks, Phase: launched, Queued: queued})
 		for i, p := range h.pieces {
@@ -185,6 +192,7 @@ func (b *book) stepUnclaimed(h *hold) {
 			p.row.Failures = 0
 			h.save()
 		}
+		p.passBrief()
 		if p.saveLastWord(); p.deferred() {
 			if b.reached(h, b.queueDue(p)) {
 				b.queuePilot(p)
@@ -276,7 +284,7 @@ func (b *book) deferPiece(p *piece, why string) *piece {
 		row.Left = now
 	}
 	h.row.Pieces[p.index], h.pieces[p.index], h.row.Reason = row, b.follow(h, p.index, row), why
-	h.pieces[p.index].veto = p.veto
+	h.pieces[p.index].veto, h.pieces[p.index].brief = p.veto, p.brief
 	h.save()
 	b.wake(h)
 	return h.pieces[p.index]

@@ -97,6 +97,8 @@ func (h *hold) describeWait() (text string) {
 			}
 		case j.Booting:
 			text = fmt.Sprintf("its Slurm job %d waits for its nodes to boot", j.ID)
+		case p.lacksTask():
+			text = fmt.Sprintf("its script and inputs are on their way to its Slurm job %d", j.ID)
 		case text == "":
 			text = fmt.Sprintf("its Slurm job %d has its nodes, and waits for its partners", j.ID)
 		}

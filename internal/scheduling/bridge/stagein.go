@@ -34,7 +34,7 @@ func (p *piece) beginStageIn() *wire.StartShare {
 		h.save()
 	}
 	return &wire.StartShare{
-		Job: h.id.Job, Attempt: h.id.Number, Task: p.task(),
+		Job: h.id.Job, Attempt: h.id.Number,
 		Setting: &wire.Setting{Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start())},
 	}
 }

@@ -62,6 +62,8 @@ type Pilot struct {
 	opens   core.Time
 	attempt uint32
 	receipt receipt
+	// task is what has come ahead of its encoded one.
+	task []byte
 	// affirmed is when the piece was last known to be wanted, and enquired when Slurm was last asked.
 	affirmed, enquired core.Time
 	// failure is why the pilot cannot come to its gate, if it cannot.
@@ -108,7 +110,7 @@ func (p *Pilot) order(order *wire.ToAgent) {
 	p.agent.Receive(core.Peer{}, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: order}})
 }
 
-// Obey takes the bridge's answer to any call. Advance must follow.
+// Obey takes the bridge's answer to any call, once Unpack has. Advance must follow.
 func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	p.answered = p.env.Now()
 	p.leaveAt, p.arm.Patience = p.answered.Add(Patience), int64(Patience)
@@ -191,7 +193,7 @@ func (p *Pilot) Advance() core.Time {
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord), Places: w.Places,
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
-			Cued: w.Cued, Terminated: w.Terminated, Staging: w.Staging,
+			Cued: w.Cued, Terminated: w.Terminated, Staging: w.Staging, Briefed: w.Briefed,
 		})
 	}
 	p.enquire()

@@ -107,7 +107,7 @@ func takeOver(orders *wire.PilotOrders, account string) {
 }
 
 func (f *flight) obey(orders *wire.PilotOrders) {
-	if f.ticket.Account != "" {
+	if f.pilot.Unpack(orders); f.ticket.Account != "" {
 		takeOver(orders, f.ticket.Account)
 	}
 	f.giveProfile(orders.Start)
