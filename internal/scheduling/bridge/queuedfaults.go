@@ -101,6 +101,8 @@ func (l *line) lookAtRefusals(spec *wire.Part, h *hold) (_ outlook, refused bool
 			why = p.veto.err.Error()
 		case p.veto.err != nil:
 			return outlook{reason: p.veto.err.Error()}, true
+		case j != nil && j.Unfit:
+			why = fmt.Sprintf("Slurm allows no job of its size (%s): change what the piece asks for, or its QOS", j.Reason)
 		case j != nil && j.TooLong && j.Limit <= p.leastLimit():
 			why = fmt.Sprintf("its job needs %s to wait for its partners and run, which is more than Slurm allows it (%s): shorten its time limit",
 				units.FormatDuration(j.Limit), j.Reason)

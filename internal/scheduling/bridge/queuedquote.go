@@ -117,12 +117,15 @@ func limitWith(spec *wire.Part, piece *tuttiv1.Piece, idle time.Duration) time.D
 	return wholeMinutes(idle + stageTime(spec) + driftOf(spec) + limitOf(spec, piece) + tailOf(spec))
 }
 
-// queueErrands submits the pilots that an unclaimed hold lacks. It adds to atLimit an owner who has too many jobs, whose
-// later pilots then wait. So Slurm is asked about only one, and each cluster takes the owner's workflows in the same order.
+// queueErrands submits the pilots that an unclaimed hold lacks. It adds to atLimit a payer that has too many jobs, whose
+// later pilots then wait. So Slurm is asked about only one, and each cluster takes the payer's workflows in the same order.
 func (b *book) queueErrands(h *hold, atLimit map[string]bool) (errands []errand) {
 	for _, p := range h.pieces {
-		if user := h.row.Part.User; h.unclaimed() && !p.deferred() && p.job() == nil && !p.wasTaken() && !atLimit[user] {
-			errands, atLimit[user] = append(errands, b.submitQueued(p)), errors.Is(p.failure, ErrTooManyJobs)
+		if !h.unclaimed() || p.deferred() || p.job() != nil || p.wasTaken() {
+			continue
+		}
+		if payer := jobFor(h.row.Part, h.row.Part.Pieces[p.index]).payer(); !atLimit[payer] {
+			errands, atLimit[payer] = append(errands, b.submitQueued(p)), errors.Is(p.failure, ErrTooManyJobs)
 		}
 	}
 	return errands

@@ -195,6 +195,8 @@ type Job struct {
 	LacksLicence bool
 	// TooLong is set if it is one of the bridge's, and will not start with so long a limit.
 	TooLong bool
+	// Unfit is the same for any other bound on one job, as on its nodes.
+	Unfit bool
 	// Totals is set if it asks for a count over all its nodes, as of GPUs or of nodes with a feature. Only a plan shows which would do.
 	Totals bool
 	// Counted has those of its totals that are of nodes with one feature.

@@ -47,6 +47,9 @@ var waitsForNodes = regexp.MustCompile(`^(None|Priority|Resources|ReqNodeNotAvai
 // tooLong matches the reasons of jobs that pass a bound on one job's time, whether on the clock or over all that it holds.
 var tooLong = regexp.MustCompile(`^PartitionTimeLimit|Max\w*(WallDuration|Minutes)PerJob`)
 
+// unfit matches those of jobs that pass any bound on one job, or fall short of one.
+var unfit = regexp.MustCompile(`^PartitionNodeLimit|^(QOS|Assoc)(Max\w*Per(Job|Node)|Min[A-Z])`)
+
 // root owns the pulse and the reaper's starter, unless the bridge is an Operator's.
 const root = "root"
 
@@ -171,6 +174,7 @@ func (r record) receipt(label string) *wire.PilotReceipt {
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
 	j.LacksLicence, j.TooLong = j.Reason == "Licenses", j.Label != "" && tooLong.MatchString(j.Reason)
+	j.Unfit = j.Label != "" && !j.TooLong && unfit.MatchString(j.Reason)
 	j.Totals = countGPUs(r["tres-per-job"]) > 1 || asksForGPUs(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
 	for term := range strings.SplitSeq(strings.Trim(r["Feature"], "[]"), "&") {
 		feature, count, _ := strings.Cut(term, "*")
