@@ -2834,8 +2834,8 @@ type Nudge struct {
 	Keeps bool `protobuf:"varint,3,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// HopeLost makes it no hint, but says that the hold has no room at its Hope. A Commit with an empty one answers it.
 	HopeLost bool `protobuf:"varint,110,opt,name=hope_lost,json=hopeLost,proto3" json:"hope_lost,omitempty"`
-	// Overtaken says that the hold with this revision keeps the part from a much better start. The parent drops it, unless it
-	// has promised that hold's start. Only a bridge sends this.
+	// Overtaken says that the part has come to have room at once, since the hold with this revision was placed. The parent
+	// drops that hold, unless its start has been promised. Only a bridge sends this.
 	Overtaken     bool `protobuf:"varint,111,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3356,10 +3356,12 @@ func (x *Settle) GetJob() uint64 {
 
 // Abort drops a tentative hold. The part keeps its place, or its committed hold.
 type Abort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Revision      uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Overtaken makes it a request, to a bridge alone, to give up a first hold whose commit it has yet to confirm.
+	Overtaken     bool `protobuf:"varint,111,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3413,6 +3415,13 @@ func (x *Abort) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Abort) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
 }
 
 // Doubt says that a partner's cluster is out of the parent's reach, and may have
@@ -5782,11 +5791,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\"\x1a\n" +
 	"\x06Settle\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"O\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"m\n" +
 	"\x05Abort\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"I\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12\x1c\n" +
+	"\tovertaken\x18o \x01(\bR\tovertaken\"I\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +

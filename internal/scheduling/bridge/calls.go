@@ -33,11 +33,8 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 		// A call that was slow to come says less than the earlier ones did.
 		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
-	if xp("call") && p.hold.row.Phase == launched && p.row.Incarnation != m.Incarnation {
-		p.seen = now
-	}
-	if xp("hurry") && p.hold.row.Phase == launched && p.row.Incarnation != m.Incarnation {
-		b.hurry = true
+	if p.hold.row.Phase == launched && p.row.Incarnation == 0 && p.seen == 0 && !b.large() && !b.unprivileged() {
+		b.hurry = true // The wait for Slurm to save its job begins with the scan that shows that running.
 	}
 	b.keepWatch()
 	p.waiting, p.heard, p.offset, b.hearing.called = call, now, offset, now

@@ -43,8 +43,7 @@ type hold struct {
 	// test is that of its newest reservation. After a move has failed one, it tries no other until staysUntil.
 	test       rankTest
 	staysUntil core.Time
-	race       race
-	first      uint32
+	lookout    lookout
 	// refused has Slurm's last reason for not making each.
 	refused map[uint32]error
 	// lease and signals are not saved, since the parent repeats them in each session.
@@ -144,9 +143,7 @@ func (h *hold) mayStartSoon() bool {
 	return !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.saved() && (p.seen == 0 || h.env.Now() < p.agreeFrom()) })
 }
 
-func (p *piece) saved() bool {
-	return p.seen != 0 && (xp("nogate") || p.hold.view.at >= p.seen.Add(saveTime))
-}
+func (p *piece) saved() bool { return p.seen != 0 && p.hold.view.at >= p.seen.Add(saveTime) }
 
 // agreeFrom lets the end of that wait overlap the arming, as far as Slurm's scans are quick.
 func (p *piece) agreeFrom() core.Time {

@@ -27,9 +27,7 @@ func (b *book) inspect(h *hold) {
 	for _, p := range h.pieces {
 		b.timeProlog(p)
 		if j := p.job(); j == nil || j.State != Running {
-			if !xp("call") || b.view.at >= p.seen {
-				p.seen = 0
-			}
+			p.seen = 0
 		} else if p.seen == 0 {
 			p.seen = b.env.Now()
 		}
@@ -37,11 +35,7 @@ func (b *book) inspect(h *hold) {
 	if h.queued() {
 		return
 	}
-	b.noteOvertaking(h)
-	if h.row.Kept == 0 && b.isOvertaken(h) {
-		b.giveUp(h, "its nodes have come free sooner")
-		return
-	}
+	b.lookOut(h)
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) || b.isOvertaken(h) {
 			b.noteReservation(h, h.refused[r.Number])

@@ -233,9 +233,6 @@ func (l *line) answer(m *wire.Ask) {
 		pt.outlook, pt.told = o, q.Turn && l.book.standing[m.Part.Job] == nil
 		if q.Turn {
 			pt.restUntil = l.env.Now().Add(moveRest)
-			if xp("rest") {
-				pt.restUntil = l.env.Now().Add(moveRest / 4)
-			}
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) uint64 {
 	pt, v := l.parts[spec.Job], l.view
 	for _, w := range higher {
-		if !xp("noplan") && pt != nil && w.Start == 0 && w.Eligible <= pt.since && start.Add(-v.lead(spec)) < w.Eligible.Add(v.Cycle+passTime) {
+		if pt != nil && w.Start == 0 && w.Eligible <= pt.since && start.Add(-v.lead(spec)) < w.Eligible.Add(v.Cycle+passTime) {
 			return w.ID
 		}
 	}
@@ -160,7 +160,7 @@ func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) ui
 // so that its hold can still be taken back.
 func (v *view) plannedBy(jobs []waiter) (by core.Time) {
 	for _, w := range jobs {
-		if w.Start == 0 && !xp("noplan") {
+		if w.Start == 0 {
 			by = max(by, min(w.Eligible, v.at).Add(v.Cycle+passTime))
 		}
 	}

@@ -166,6 +166,9 @@ func (b *book) Abort(m *wire.Abort) {
 	h := b.find(m.Job, m.Attempt)
 	if h == nil || h.row.Phase >= going {
 		return
+	} else if m.Overtaken {
+		b.overtake(h, m.Revision)
+		return
 	}
 	// A parent that lost its first decision takes a commit that it has not heard of as tentative.
 	if row := h.row; row.Kept == 0 && row.Committed.GetRevision() == m.Revision {

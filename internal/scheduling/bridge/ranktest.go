@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/wire"
 )
 
 // Only backfill knows all that a pending job needs. So a new reservation is tested against its next pass, and goes if
@@ -62,66 +61,18 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 	if h.row.Kept == 0 && b.large() {
 		since = cmp.Or(h.seen[r.Number], v.at) // It may have waited for a lull.
 	}
-	over := xp("notest") || h.test.replanned || v.at >= min(since.Add(patience), core.Time(r.From).Add(-launchAhead))
+	over := h.test.replanned || v.at >= min(since.Add(patience), core.Time(r.From).Add(-launchAhead))
 	h.test.passed = over && v.testedBy(r) <= v.at
 	return b.delayedBy(h, r)
 }
 
 // isOvertaken reports whether a move that is being tested keeps the workflow from a much better one, as when a job has ended early.
 func (b *book) isOvertaken(h *hold) bool {
-	r := h.untested()
-	if r == nil || h.row.Committed == nil || h.hasPassed(r) || h.row.Kept == 0 && !xp("own") || h.row.Kept != 0 && xp("move") {
+	if xp("drop") || h.row.Kept == 0 || !h.owesHeld || h.hasPassed(h.row.Tentative.Reservation) {
 		return false
 	}
 	o := b.line.lookAtRank(h.row.Part)
-	if (h.row.Kept == 0 || xp("near")) && o.start.Sub(b.env.Now()) > b.view.lead(h.row.Part)+launchAhead {
-		return false
-	}
-	if start := core.Time(cmp.Or(h.row.Tentative, h.row.Committed).Start); xp("bind") && start.Sub(h.test.soonest) >= core.MoveGain(start.Sub(b.env.Now())) {
-		return false
-	}
 	return o.turn && h.test.soonest.Sub(o.start) >= core.MoveGain(h.test.soonest.Sub(b.env.Now()))
-}
-
-func (b *book) noteOvertaking(h *hold) {
-	c := cmp.Or(h.row.Tentative, h.row.Committed)
-	first := h.row.Kept == 0 || h.row.Tentative == nil
-	if h.row.Phase != placed || c == nil || first && !xp("first") || !first && !xp("move") {
-		return
-	}
-	if first && (c.Revision != h.firstRevision() || b.env.Now() > core.Time(c.Placed).Add(b.view.Cycle+passTime)) {
-		return
-	}
-	if h.race.revision != c.Revision {
-		h.race = race{revision: c.Revision, soonest: b.line.parts[h.id.Job].outlook.start}
-	}
-	if h.race.told || first && xp("tested") && h.hasPassed(c.Reservation) {
-		return
-	}
-	o, now, soonest := b.line.lookAtRank(h.row.Part), b.env.Now(), h.race.soonest
-	if xp("bind") && core.Time(c.Start).Sub(soonest) >= core.MoveGain(core.Time(c.Start).Sub(now)) {
-		return
-	}
-	if xp("near") && o.start.Sub(now) > b.view.lead(h.row.Part)+launchAhead {
-		return
-	}
-	if o.turn && soonest.Sub(o.start) >= core.MoveGain(soonest.Sub(now)) {
-		h.race.told = true
-		b.link.Send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: &wire.Nudge{Job: h.id.Job, Revision: c.Revision, Overtaken: true}}})
-	}
-}
-
-func (h *hold) firstRevision() uint32 {
-	if h.first == 0 {
-		h.first = cmp.Or(h.row.Committed, h.row.Tentative).Revision
-	}
-	return h.first
-}
-
-type race struct {
-	revision uint32
-	soonest  core.Time
-	told     bool
 }
 
 // giveWay drops a reservation for a job that it has delayed. There is no other until backfill has had a pass without it.

@@ -33,11 +33,16 @@ func (n *negotiator) takeNudge(l *link, m *wire.Nudge) {
 // of its backfill, and meanwhile lower jobs would get the nodes that come free.
 func (n *negotiator) overtake(w *workflow, revision uint32) {
 	switch {
-	case w.phase == holding && w.round.revision == revision:
+	case w.phase == holding && w.round.revision == revision && !w.round.fallsBack:
 		n.dropRound(w)
 		n.wake(w)
 	case w.phase == confirming && w.row.Revision == revision:
-		n.attempts.giveUp(w, "nodes have come free for an earlier start")
+		// Once every cluster has confirmed it the start is binding, and word of that may be on its way.
+		for _, pt := range w.parts {
+			if pt.link.cluster.Slurm != nil && !w.confirmedBy(pt) {
+				n.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Abort{Abort: &wire.Abort{Job: w.id, Attempt: w.row.Attempt, Revision: revision, Overtaken: true}}})
+			}
+		}
 	}
 }
 
