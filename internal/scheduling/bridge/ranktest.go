@@ -68,7 +68,7 @@ func (b *book) testRank(h *hold) (delayed uint64) {
 
 // isOvertaken reports whether a move that is being tested keeps the workflow from a much better one, as when a job has ended early.
 func (b *book) isOvertaken(h *hold) bool {
-	if xp("drop") || h.row.Kept == 0 || !h.owesHeld || h.hasPassed(h.row.Tentative.Reservation) {
+	if h.row.Kept == 0 || !h.owesHeld || h.hasPassed(h.row.Tentative.Reservation) {
 		return false
 	}
 	o := b.line.lookAtRank(h.row.Part)
