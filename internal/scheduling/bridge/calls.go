@@ -169,10 +169,10 @@ func (b *book) passOrders(p *piece) {
 		} else if p.latest.Share.GetRan() && p.newSignals() != nil {
 			p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 		}
+	case row.Phase != going && p.lacksTask():
+		p.passBrief()
 	case row.Phase != going:
-		if p.lacksTask() {
-			p.passBrief()
-		} else if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
+		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 && len(h.abandoned) == 0 && !row.AfterEpilogs {
 			stage := p.beginStageIn()
 			p.answerWithTask(&wire.PilotOrders{Stage: stage}, stage)
 		} else if row.Committed != nil && h.near() && !p.latest.Alerted {
