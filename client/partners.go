@@ -19,5 +19,5 @@ func (c *Client) Partners(ctx context.Context, request *tuttiv1.PartnersRequest)
 
 // Card returns the site's name, and what a partner needs in order to add it. It makes no call.
 func (c *Client) Card() (site string, _ *tuttiv1.PartnerCard) {
-	return c.credential.Site, &tuttiv1.PartnerCard{Authority: c.credential.Card().Authority, Addresses: c.schedulers()[core.ParentGroup].addresses()}
+	return c.credential.Site, &tuttiv1.PartnerCard{Authority: c.credential.Card().Authority, Addresses: c.schedulers()[core.ParentGroup].addresses(), Site: c.credential.Site}
 }

@@ -6905,7 +6905,9 @@ type PartnerCard struct {
 	// Authority is the certificate of the site's authority, in DER.
 	Authority []byte `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	// Addresses has the host:port of each replica of its parent. It is empty if the site cannot be dialled.
-	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Site is the name that the site gives itself. If it is empty, that is taken to be the partner's.
+	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6952,6 +6954,13 @@ func (x *PartnerCard) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *PartnerCard) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // Offer is what a site lets a partner's users do.
@@ -8989,10 +8998,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06resume\x18\x05 \x01(\bH\x00R\x06resumeB\b\n" +
 	"\x06change\"A\n" +
 	"\x10PartnersResponse\x12-\n" +
-	"\bpartners\x18\x01 \x03(\v2\x11.tutti.v1.PartnerR\bpartners\"I\n" +
+	"\bpartners\x18\x01 \x03(\v2\x11.tutti.v1.PartnerR\bpartners\"]\n" +
 	"\vPartnerCard\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd9\x02\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\xd9\x02\n" +
 	"\x05Offer\x12\x1a\n" +
 	"\bclusters\x18\x01 \x03(\tR\bclusters\x12*\n" +
 	"\x05users\x18\x02 \x03(\v2\x14.tutti.v1.Offer.UserR\x05users\x12\x18\n" +

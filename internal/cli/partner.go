@@ -92,7 +92,7 @@ func newAddPartnerCommand() *cobra.Command {
 		if *name == "" && !site.ValidName(card.Site) {
 			return badInput(fmt.Errorf("the site's own name, %.80q, cannot stand before a cluster's: give it a short one with --as", card.Site))
 		}
-		add := &tuttiv1.PartnerCard{Authority: card.Authority, Addresses: card.Addresses}
+		add := &tuttiv1.PartnerCard{Authority: card.Authority, Addresses: card.Addresses, Site: card.Site}
 		request := &tuttiv1.PartnersRequest{Name: cmp.Or(*name, card.Site), Change: &tuttiv1.PartnersRequest_Add{Add: add}}
 		return v.changePartner(ctx, request, fmt.Sprintf("Added %s, with the fingerprint %s", request.Name, pki.Fingerprint(card.Authority)))
 	})

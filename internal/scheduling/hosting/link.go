@@ -42,6 +42,7 @@ type link struct {
 
 	// toldFenced is what the last inventory told the home.
 	toldFenced bool
+	fencePoll  timers.Timer
 	// guests are by their ids at home.
 	guests  map[uint64]*guest
 	doorway doorway
@@ -165,6 +166,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 		l.openings++
 		l.state, l.opening = open, l.openings
 		l.tellInventory(own)
+		l.followFence()
 		if traits := l.child.traits; traits != nil {
 			l.tell(&wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
 		}
