@@ -124,8 +124,8 @@ func (c *Client) giveTo(cmd *Command, s bridge.Submission) (err error) {
 	switch cmd.as, err = watchdog.Credential(s.User, s.Group); {
 	case err == nil:
 		c.owners.note(s.User, fmt.Sprint(cmd.as.Uid))
-	case errors.Is(err, watchdog.ErrNoAccount) && c.owners.knows(s.User):
-		return fmt.Errorf("%w: the bridge's machine can no longer look up the account %q", bridge.ErrVetoed, s.User)
+	case errors.Is(err, watchdog.ErrNoAccount) && mayNameAnAccount(s.User): // A directory service that is away gives the same answer.
+		return fmt.Errorf("%w: the bridge's machine finds no account named %q", bridge.ErrVetoed, s.User)
 	case errors.Is(err, watchdog.ErrNoAccount):
 		return bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
 	}

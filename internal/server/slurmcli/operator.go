@@ -14,6 +14,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scripts/step"
+	"tutti/internal/scripts/watchdog"
 )
 
 // An Operator may do all that a bridge needs but three things. It cannot submit as another user, for which it asks sudo.
@@ -94,6 +95,11 @@ func (c *Client) sudosRefusal(cmd *Command, cause string) error {
 	if !cmd.needsSudo() || !strings.HasPrefix(cause, "sudo: ") && !strings.HasPrefix(cause, "Sorry, user") && !strings.Contains(cause, sudoPath) {
 		return nil
 	}
-	return bridge.Refusal(fmt.Sprintf(`the bridge's account has no right to submit a job as %s: that takes the sudoers rule "%s ALL=(%[1]s) NOPASSWD:SETENV: %[3]s/sbatch" (%s)`,
-		cmd.owner, c.operator, c.Commands, clipped(cause)))
+	refusal := fmt.Sprintf(`the bridge's account has no right to submit a job as %s: that takes the sudoers rule "%s ALL=(%[1]s) NOPASSWD:SETENV: %[3]s/sbatch" (%s)`,
+		cmd.owner, c.operator, c.Commands, clipped(cause))
+	// Sudo says the same if it cannot look up the rule's group. That may pass, if the rule has served before or the directory is away.
+	if _, allowed := c.owners.allowed.Load(cmd.owner); allowed || watchdog.AccountName(fmt.Sprint(os.Geteuid())) == "" {
+		return fmt.Errorf("%w: sudo may be unable to look up accounts, or else %s", bridge.ErrVetoed, refusal)
+	}
+	return bridge.Refusal(refusal)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"tutti/internal/scheduling/bridge"
@@ -18,17 +19,16 @@ import (
 const ownerField = "UserID"
 
 // owners has the accounts that the client has met.
-type owners struct{ names, numbers sync.Map }
+// Allowed has those as whom sudo has run a command.
+type owners struct{ names, numbers, allowed sync.Map }
 
 func (o *owners) note(name, number string) {
 	o.names.Store(number, name)
 	o.numbers.Store(name, number)
 }
 
-// knows reports whether a user has had an account while the client has run.
-func (o *owners) knows(name string) bool {
-	_, known := o.numbers.Load(name)
-	return known
+func mayNameAnAccount(name string) bool {
+	return !strings.HasPrefix(name, "-") && !strings.ContainsAny(name, ",:")
 }
 
 // numberOf returns "" for one of Tutti's users who cannot be looked up, and never could.

@@ -65,6 +65,12 @@ func TestAUserWhoHadAnAccountIsNotRefusedForGoodAtOnce(t *testing.T) {
 	}
 }
 
+func TestAUserWhoIsNotFoundAtHerFirstJobIsNotRefusedForGoodAtOnce(t *testing.T) {
+	if err := canned(t, "", "", "").Submit(bridge.Submission{User: "ann"}); !errors.Is(err, bridge.ErrVetoed) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAJobsNumberIsFoundAmongWhatSbatchPrints(t *testing.T) {
 	for output, want := range map[string]uint64{
 		"12": 12, "12;ash": 12, "-----\n  This is Ash 2\n-----\n12\nGoodbye": 12, "Checking quota... OK\nSubmitted batch job 12": 12, "12\n2027": 12, "Welcome": 0,

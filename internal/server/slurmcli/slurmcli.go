@@ -145,6 +145,9 @@ func (c *Client) run(cmd Command) (_ string, err error) {
 	if result.Cause != "" {
 		return "", cmp.Or[error](c.sudosRefusal(&cmd, result.Cause), failure{cmd.Name, clipped(result.Cause), clipped(result.Aside), result.Answered})
 	}
+	if cmd.needsSudo() {
+		c.owners.allowed.Store(cmd.owner, true)
+	}
 	return result.Output, nil
 }
 
