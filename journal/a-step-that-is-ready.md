@@ -39,4 +39,4 @@ A forwarder keeps about the root of the job's nodes in connections, for two minu
 | The script's watchdog keeps the connections to the forwarders too, and `srun` borrows them | It would save two round trips and the handshakes. But every byte of a step's first second would pass through the process that must enforce its limit. |
 | A third level of forwarders | At 6,000 nodes two levels have 77 calls each. |
 | Gathering a session's small writes into one | The profile has 4 ms of them for 66 nodes, spread over the caller's threads. |
-| A key exchange without ML-KEM | It is a fifth of a handshake, and would weaken it. |
+| A key exchange without ML-KEM | It is a third of a handshake, and would weaken it. |

@@ -100,7 +100,7 @@ That load showed the script's machine at 3.5 of its 4 cores while the rest idled
 | the cores were computing, until the 90% | 90%, or 126 ms a node | 89%, or 150 ms a node |
 
 The cores were busy and the disk idle, so each node needs less to do. The last were last because they had to wait for a core.
-The limit is 224 starts of the rank, at about 5 ms each on 32 cores, after those of the script and `srun`: about 50 ms.
+The limit is 224 starts of the rank, at 5 to 10 ms each on 32 cores, after those of the script and `srun`: 50 to 85 ms.
 
 The fixes of format 9 had cost nothing that shows. In turn with 2c5ccf3a, 69cfa40e took 1,063 to 1,123 ms against 989 to 1,176 with a smaller rank,
 and finished 2,681 to 3,039 workflows a second against 2,358 to 2,990. Its `srun` had 91 MB, against 72.
