@@ -34,10 +34,8 @@ func orRestored(cmd *cobra.Command, run verbBody) verbBody {
 		if err != nil {
 			return err
 		}
-		for _, job := range queue {
-			if job.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE {
-				args = append(args, strconv.FormatUint(job.Id, 10))
-			}
+		for _, id := range heldAfterRestore(queue) {
+			args = append(args, strconv.FormatUint(id, 10))
 		}
 		if len(args) > 0 {
 			return run(ctx, v, args)
@@ -47,4 +45,25 @@ func orRestored(cmd *cobra.Command, run verbBody) verbBody {
 		fmt.Fprintln(v.stdout, "A restore holds no such job.")
 		return nil
 	}
+}
+
+// heldAfterRestore lists the jobs that a restore holds. An array stands for its tasks if that is true of them all,
+// since a request has room for fewer ids than a queue for tasks.
+func heldAfterRestore(queue []*tuttiv1.Summary) (ids []uint64) {
+	mixed, listed := map[uint64]bool{0: true}, map[uint64]bool{}
+	for _, job := range queue {
+		if job.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE {
+			mixed[job.ArrayId] = true
+		}
+	}
+	for _, job := range queue {
+		switch {
+		case job.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE:
+		case mixed[job.ArrayId]:
+			ids = append(ids, job.Id)
+		case !listed[job.ArrayId]:
+			ids, listed[job.ArrayId] = append(ids, job.ArrayId), true
+		}
+	}
+	return ids
 }

@@ -50,10 +50,10 @@ func listJobsOf(cmd *cobra.Command, authority *pki.Authority, holders []pki.Iden
 		held, running, err = append(held, r.held...), append(running, r.running...), errors.Join(err, r.err)
 	}
 	if len(held) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Their queued jobs are held. To end that hold, and no other:\n  tutti release %s\n", spaced(held))
+		fmt.Fprintf(cmd.OutOrStdout(), "Their queued jobs are held. To end that hold, and no other:\n%s", commandsFor("release", held))
 	}
 	if len(running) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Their running jobs go on, and are held if they are requeued. To stop them:\n  tutti cancel %s\n", spaced(running))
+		fmt.Fprintf(cmd.OutOrStdout(), "Their running jobs go on, and are held if they are requeued. To stop them:\n%s", commandsFor("cancel", running))
 	}
 	if err != nil {
 		return fmt.Errorf("some of their jobs may still start, until their schedulers have heard of this:\n%s", err.Error())
@@ -91,6 +91,16 @@ func awaitHolds(ctx context.Context, c *client.Client, scheduler string, theirs 
 			return revokedJobs{distinctIDs(held), distinctIDs(begun), err}
 		}
 	}
+}
+
+// commandsFor returns lines that give jobs to a verb, each short enough for a shell to run.
+func commandsFor(verb string, ids []uint64) string {
+	const most = 20_000
+	var lines strings.Builder
+	for some := range slices.Chunk(ids, most) {
+		fmt.Fprintf(&lines, "  tutti %s %s\n", verb, spaced(some))
+	}
+	return lines.String()
 }
 
 func distinctIDs(ids []uint64) []uint64 { return slices.Compact(slices.Sorted(slices.Values(ids))) }
