@@ -419,7 +419,9 @@ type ParentProgress struct {
 	// Ran is as in the API, for its earlier attempts. It is unset if none ran, or if it is not known where they did.
 	Ran []*tuttiv1.Ran `protobuf:"bytes,5800,rep,name=ran,proto3" json:"ran,omitempty"`
 	// Unstaged has the groups of the clusters to which its inputs could not be copied. It does without them.
-	Unstaged      []int32 `protobuf:"varint,5801,rep,packed,name=unstaged,proto3" json:"unstaged,omitempty"`
+	Unstaged []int32 `protobuf:"varint,5801,rep,packed,name=unstaged,proto3" json:"unstaged,omitempty"`
+	// SlowProfiles lists the pieces that have missed a start for their owner's login profile.
+	SlowProfiles  []int32 `protobuf:"varint,9100,rep,packed,name=slow_profiles,json=slowProfiles,proto3" json:"slow_profiles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +760,13 @@ func (x *ParentProgress) GetRan() []*tuttiv1.Ran {
 func (x *ParentProgress) GetUnstaged() []int32 {
 	if x != nil {
 		return x.Unstaged
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetSlowProfiles() []int32 {
+	if x != nil {
+		return x.SlowProfiles
 	}
 	return nil
 }
@@ -1506,7 +1515,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xf4\r\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x9a\x0e\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x1b\n" +
@@ -1555,7 +1564,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x12.\n" +
 	"\x06parted\x18\xcc\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x06parted\x12 \n" +
 	"\x03ran\x18\xa8- \x03(\v2\r.tutti.v1.RanR\x03ran\x12\x1b\n" +
-	"\bunstaged\x18\xa9- \x03(\x05R\bunstaged\x1ap\n" +
+	"\bunstaged\x18\xa9- \x03(\x05R\bunstaged\x12$\n" +
+	"\rslow_profiles\x18\x8cG \x03(\x05R\fslowProfiles\x1ap\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12(\n" +

@@ -3673,7 +3673,9 @@ type ShareState struct {
 	// FixedLimit says that its watchdog is of format 5, and takes no longer limit.
 	FixedLimit bool `protobuf:"varint,945,opt,name=fixed_limit,json=fixedLimit,proto3" json:"fixed_limit,omitempty"`
 	// Label is its order's. It is given only in an inventory.
-	Label         *StartLabel `protobuf:"bytes,1450,opt,name=label,proto3" json:"label,omitempty"`
+	Label *StartLabel `protobuf:"bytes,1450,opt,name=label,proto3" json:"label,omitempty"`
+	// SlowProfile says that its window closed while its owner's login profile was running.
+	SlowProfile   bool `protobuf:"varint,9100,opt,name=slow_profile,json=slowProfile,proto3" json:"slow_profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4063,6 +4065,13 @@ func (x *ShareState) GetLabel() *StartLabel {
 		return x.Label
 	}
 	return nil
+}
+
+func (x *ShareState) GetSlowProfile() bool {
+	if x != nil {
+		return x.SlowProfile
+	}
+	return false
 }
 
 // Shed is a node that has left its share. The times are as in a ShareState.
@@ -4526,7 +4535,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
 	"unconfined\x121\n" +
 	"\bprogress\x18\x92\x04 \x01(\v2\x14.tutti.wire.ProgressR\bprogress\x12\x13\n" +
-	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xd7\f\n" +
+	"\x04host\x18\x93\x04 \x01(\tR\x04host\"\xfb\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -4583,7 +4592,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x12-\n" +
-	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\"U\n" +
+	"\x05label\x18\xaa\v \x01(\v2\x16.tutti.wire.StartLabelR\x05label\x12\"\n" +
+	"\fslow_profile\x18\x8cG \x01(\bR\vslowProfile\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

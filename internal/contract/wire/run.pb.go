@@ -1080,7 +1080,9 @@ type RunStatus struct {
 	// HostJob is the job's id at the partner that reports it.
 	HostJob uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
 	// Idle is how long pilots with no reservation have had the piece's nodes while they waited for its partners.
-	Idle          int64 `protobuf:"varint,5600,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle int64 `protobuf:"varint,5600,opt,name=idle,proto3" json:"idle,omitempty"`
+	// SlowProfile says that its script missed the start for its owner's login profile.
+	SlowProfile   bool `protobuf:"varint,9100,opt,name=slow_profile,json=slowProfile,proto3" json:"slow_profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *RunStatus) GetIdle() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetSlowProfile() bool {
+	if x != nil {
+		return x.SlowProfile
+	}
+	return false
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,7 +1832,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\x12&\n" +
 	"\x0ffailed_in_doubt\x18\a \x01(\bR\rfailedInDoubt\x12\x12\n" +
-	"\x04late\x18\b \x01(\bR\x04late\"\xe3\f\n" +
+	"\x04late\x18\b \x01(\bR\x04late\"\x87\r\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1880,7 +1889,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12\x1a\n" +
 	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJob\x12\x13\n" +
-	"\x04idle\x18\xe0+ \x01(\x03R\x04idleB\x0f\n" +
+	"\x04idle\x18\xe0+ \x01(\x03R\x04idle\x12\"\n" +
+	"\fslow_profile\x18\x8cG \x01(\bR\vslowProfileB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +

@@ -73,7 +73,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	s.state.Files, s.state.Folder = news.Files, news.Folder
 	s.state.Told, s.state.Exit, s.state.Misfired, s.state.ExitIgnored = news.Told, news.Exit, news.Misfired, news.ExitIgnored
 	s.state.Wish, s.state.Limit, s.state.Unreached, s.state.CutFrom = news.Wish, news.Limit, news.Unreached, news.CutFrom
-	s.state.Undelivered = news.Undelivered
+	s.state.Undelivered, s.state.SlowProfile = news.Undelivered, news.SlowProfile
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

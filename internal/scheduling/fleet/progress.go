@@ -93,6 +93,9 @@ func (f *Fleet) hearLaunch(s *share, state *wire.ShareState) {
 	if s.runsScript() && state.Ran && !state.Inferred {
 		f.noteReceiptUnknown(r, false) // Its own watchdog knows better.
 	}
+	if state.SlowProfile && !r.Status.SlowProfile {
+		f.revise(r).SlowProfile = true
+	}
 	if state.Told != 0 && state.Told != r.Status.Told && !r.changed() {
 		f.revise(r).Told = state.Told
 	}

@@ -78,7 +78,7 @@ func (r *runner) restart(w *workflow, why string) {
 		Job: w.id, Attempt: lobby.NextAttempt(w.row.Ticket, w.row.Attempt), FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
-		Reminded: w.row.Reminded, Ran: w.earlierRan(), Unstaged: w.row.Unstaged,
+		Reminded: w.row.Reminded, Ran: w.earlierRan(), Unstaged: w.row.Unstaged, SlowProfiles: w.slowProfiles(),
 		LastRuns: jobspec.WithLastRuns(w.row.LastRuns, w.spec.Pieces, w.runs()...), LastExitCode: w.runs()[0].GetExitCode(),
 	}
 	r.noteLingering(w)
@@ -88,6 +88,7 @@ func (r *runner) restart(w *workflow, why string) {
 	for _, pt := range w.parts {
 		pt.partState = partState{}
 	}
+	w.allowForProfiles()
 	r.keepBooking(w)
 	r.announce(w, tuttiv1.State_STATE_WAITING, 0, why)
 	r.wake(w)

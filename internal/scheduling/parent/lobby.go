@@ -74,8 +74,9 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 	if lobby.HasScript(spec) {
 		spec = g.lobby.Scripts.FillChosen(w.id, spec)
 	}
-	for _, piece := range pt.pieces {
+	for place, piece := range pt.pieces {
 		task := g.lobby.Task(spec, w.row.Ticket, piece)
+		pt.addProfileRun(task, place)
 		task.FalseStarts, task.Booked = w.row.FalseStarts, spec.Book
 		if w.menu != nil {
 			task.Alternative, task.Where = spec.Pieces[piece].Alternative, jobspec.Where(spec)

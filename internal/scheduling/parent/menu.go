@@ -119,6 +119,7 @@ func (m *menu) combinationOf(chosen []*tuttiv1.Piece) *combination {
 
 // applyChoice makes w's spec and parts those of its row. It tells the children nothing.
 func (w *workflow) applyChoice() {
+	defer w.allowForProfiles()
 	m := w.menu
 	if m == nil {
 		w.spec = w.asked

@@ -35,10 +35,12 @@ func (e *Entry) isJob() bool {
 
 // describes reports whether spec asks for what the part does.
 func (pt *part) describes(spec *wire.Part) bool {
-	sameSize := func(a, b *tuttiv1.Piece) bool { return a.Nodes == b.Nodes && a.MaxNodes == b.MaxNodes }
+	alike := func(a, b *tuttiv1.Piece) bool {
+		return a.Nodes == b.Nodes && a.MaxNodes == b.MaxNodes && a.PrepareLimit == b.PrepareLimit
+	}
 	return pt.spec.Submitted == spec.Submitted && pt.Priority == spec.Priority && pt.spec.Begin == spec.Begin &&
 		pt.spec.Limit == spec.Limit && pt.spec.Way == spec.Way && pt.spec.Booked == spec.Booked &&
-		pt.spec.Order.GetMostPriority() == spec.Order.GetMostPriority() && slices.EqualFunc(pt.spec.Pieces, spec.Pieces, sameSize)
+		pt.spec.Order.GetMostPriority() == spec.Order.GetMostPriority() && slices.EqualFunc(pt.spec.Pieces, spec.Pieces, alike)
 }
 
 // enlist follows newPart for a part that is about to be queued, and delist undoes it.

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/units"
 )
 
@@ -24,7 +25,11 @@ const StageGrace = 2 * time.Second
 func StageOrder(chore *wire.Chore, batchEnv []string, now core.Time) *wire.StartShare {
 	order := agent.StageLaunch(chore.Job, chore.Limit)
 	order.Share, order.Fence = 1, chore.Fence
-	order.Window = &wire.Window{Opens: int64(now), Closes: int64(now.Add(min(stageWindow, time.Duration(chore.Limit))))}
+	window := stageWindow
+	if script := order.Task.Script; script.Login || script.Guest { // The launch runs its owner's profile.
+		window = jobspec.UsualPrepareLimit
+	}
+	order.Window = &wire.Window{Opens: int64(now), Closes: int64(now.Add(min(window, time.Duration(chore.Limit))))}
 	order.Setting.Nodes = cmp.Or(order.Setting.Nodes, chore.Node)
 	order.Setting.BatchEnv = batchEnv
 	return order

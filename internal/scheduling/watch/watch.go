@@ -253,7 +253,7 @@ func (w *Watchdog) Launched(news *wire.ShareState) {
 		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, w.now(), agent.TooLate)
 	}
 	w.state.Output, w.state.Error, w.state.Files, w.state.Endpoint = news.Output, news.Error, news.Files, news.Endpoint
-	w.state.Folder = news.Folder
+	w.state.Folder, w.state.SlowProfile = news.Folder, news.SlowProfile
 	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode, w.state.CostsTry = news.ExitCode, news.CostsTry && !w.settled()
 		// No rehearsal goes as far as exec, which fails for the job's own arguments and limits.

@@ -57,6 +57,8 @@ func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	if env := LoginEnvOf(spec.Order); env != nil {
 		return env
 	}
+	launcher.noteProfile()
+	began := Now()
 	profile, err := runProfile(spec, owner, "")
 	if err != nil {
 		warn(err)
@@ -65,6 +67,7 @@ func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	for _, entry := range profile.Env {
 		spec.Order.Setting.LoginEnv = append(spec.Order.Setting.LoginEnv, []byte(entry))
 	}
+	profileWasSlow = Now().Sub(began) > slowProfile
 	return profile.Env
 }
 

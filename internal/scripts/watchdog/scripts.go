@@ -55,6 +55,7 @@ type Scripts struct {
 	handles    map[uint64]*handle
 	reserved   map[uint64]*reservation
 	tunnels    map[uint64]tunnelEnd
+	logins     keptLogins
 	listening  bool
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
@@ -215,7 +216,7 @@ func (s *Scripts) Start(order *wire.StartShare) {
 	endpoint, reserved := s.takePort(order)
 	order, found := withFreePort(order)
 	order, ports := withFarPorts(order)
-	spec := s.newSpec(order)
+	spec := s.newSpec(s.logins.addTo(order))
 	spec.HasEndpoint = endpoint != nil
 	w := s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec)
 	s.openTunnels(w, ports)

@@ -70,6 +70,7 @@ func (s *Scripts) runStageIn(ctx context.Context, dir string, chore *wire.Chore,
 		}
 		for _, state := range own.takeNews() {
 			if state.Phase == wire.ShareState_PHASE_ENDED {
+				s.logins.keep(chore.Node, order, own.handles[order.Share].folder)
 				return watch.EndStage(chore, state)
 			}
 			if state.Ran && overdue == nil {

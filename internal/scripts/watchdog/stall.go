@@ -27,6 +27,8 @@ type progress struct {
 	// step is empty before the launch and after it.
 	step  string
 	since core.Time
+	// inProfile is set if the step has come to the owner's login profile.
+	inProfile bool
 }
 
 // watch begins the launch.
@@ -41,6 +43,7 @@ func (p *progress) watch(window *wire.Window) {
 		word := &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, Detail: agent.TooLate}
 		if Now().Sub(p.since) >= stalledAfter {
 			word = watch.Setback(p.step + " took too long")
+			word.SlowProfile = p.inProfile
 		}
 		// A thread that is stuck for good would keep the pipe open.
 		_ = cmp.Or(tell(word), syscall.Close(inherited))
@@ -52,7 +55,13 @@ func (p *progress) watch(window *wire.Window) {
 func (p *progress) enter(format string, args ...any) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.step, p.since = fmt.Sprintf(format, args...), Now()
+	p.step, p.since, p.inProfile = fmt.Sprintf(format, args...), Now(), false
+}
+
+func (p *progress) noteProfile() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inProfile = true
 }
 
 // finish returns only if the launch has not been given up, and then it never is.

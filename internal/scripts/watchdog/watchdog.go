@@ -213,6 +213,7 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 func (w *watchdog) reap(script, prober int, said *os.File) {
 	news := w.hearLauncher(said)
 	w.events <- func() { w.launched(news) }
+	w.hearLogin()
 	for {
 		var status syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); {
