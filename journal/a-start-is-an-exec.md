@@ -11,8 +11,6 @@
 
 The launcher's pipe closes at its `exec` and at its death alike. If the watchdog sees that within the window, that moment is the start. If it sees it later, the process's name says which it was.
 
-**The profile.** A piece's login profile now runs before the start, and so must fit in the window. An ordinary job has no partner to be late for, and a piece with `needs` waits anyway, so theirs still follow the start.
+**The profile.** A piece's login profile now runs before the start, and so must fit in the window, or [be given a lead](bugs/bug-Q17-a-slow-profile-never-starts.md). An ordinary job has no partner to be late for, and a piece with `needs` waits anyway, so theirs still follow the start.
 
-**For a launch that is made ready before T.** All the slow steps come before `begin`. A launcher could take them early, wait for the window there, and keep the timer.
-
-**What stays.** What the interpreter loads after its `exec` is the script's own time. A profile of over 4 s keeps a piece from ever starting on Tutti's own nodes.
+**What stays.** What the interpreter loads after its `exec` is the script's own time.
