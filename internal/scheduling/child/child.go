@@ -161,6 +161,8 @@ func (c *Child) Advance() core.Time {
 	c.mend()
 	if c.mayPlan() && c.timers.Next() > now {
 		c.planner.PlanIfDue(now)
+	} else if c.link.awaiting.Pending() && c.fleet.Settled() {
+		c.planner.PutOffAsks()
 	}
 	if c.fleet.Settled() {
 		c.refreshPlan(now)

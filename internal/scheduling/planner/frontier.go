@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
@@ -37,12 +38,38 @@ func (p *pass) putOffBehindFrontier() {
 		return
 	}
 	for _, pt := range p.planner.parts.asks {
-		first := pt.state == asked && pt.Since > f.version && pt.hold == nil && !pt.ask.Dry && !pt.spec.Booked && !pt.spec.Evicts
-		if !first || !pt.SurelyAfter(f.mark) {
+		if !pt.mayBePutOff() || pt.Since <= f.version || !pt.SurelyAfter(f.mark) {
 			continue
 		}
 		if _, fits := f.line.Earliest(pt.Needs, max(p.now, pt.NotBefore), p.horizonOf(pt), pt.Length); !fits {
 			p.putOff(pt, leftOut)
 		}
 	}
+}
+
+// mayBePutOff reports whether a part awaits a quote that need not come from a plan.
+func (pt *part) mayBePutOff() bool {
+	return pt.state == asked && pt.hold == nil && !pt.ask.Dry && !pt.spec.Booked && !pt.spec.Evicts
+}
+
+// It takes a new leader some tens of milliseconds to be told of manyParts.
+const manyParts = 8192
+
+// PutOffAsks stands for PlanIfDue while the parent is still naming the parts that wait. If those are many, an ask gets a
+// rough estimate at once, and its part waits like them. The first pass then nudges for it, if its turn has come.
+func (p *Planner) PutOffAsks() {
+	if p.Waiting() < manyParts {
+		return
+	}
+	p.putOffOvertakenAsks()
+	for _, pt := range p.parts.asks {
+		if pt.mayBePutOff() {
+			start, reason := p.host.RoughEstimate(&pt.Entry)
+			p.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Estimate: int64(start), Reason: reason})
+			p.tellAgain(pt)
+			p.become(pt, watching)
+			p.recount(pt)
+		}
+	}
+	p.dropAnsweredAsks()
 }
