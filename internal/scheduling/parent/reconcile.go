@@ -77,6 +77,15 @@ func (p *Parent) reconcileWorkflow(l *link, id uint64, report *wire.Report) {
 	}
 }
 
+// reconcileNow spares a workflow the wait for its links' walks, which come to the newest last.
+func (p *Parent) reconcileNow(w *workflow) {
+	for _, pt := range w.ways() {
+		if pt.link.open && !pt.reconciled() && p.live[w.id] == w {
+			p.reconcileWorkflow(pt.link, w.id, nil)
+		}
+	}
+}
+
 // reconciled reports whether the link's latest inventory has been applied to the part.
 // Until then its workflow begins no round, and so stays as the inventory found it.
 func (pt *part) reconciled() bool { return pt.session == pt.link.session }

@@ -62,6 +62,7 @@ func (p *Parent) submit(call *core.Call) error {
 		w.hasten()
 	}
 	p.wake(w)
+	p.reconcileNow(w)
 	return nil
 }
 
