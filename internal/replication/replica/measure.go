@@ -10,7 +10,7 @@ import (
 func (r *Replica) Measure(gauge core.Gauge) {
 	term, _ := r.store.Vote()
 	gauge.Flag("leading", r.Serving())
-	gauge.Flag("recovered", r.Recovered())
+	gauge.Flag("recovered", r.Ready())
 	gauge("raft_leader", float64(r.Leader()))
 	gauge("raft_term", float64(term))
 	gauge("raft_last_index", float64(r.store.Last().GetIndex()))

@@ -45,6 +45,8 @@ type link struct {
 	session uint64
 	// rewatch is pending while a new session has yet to mention the parts that wait.
 	rewatch timers.Timer
+	// retelling is set until the session's Watched, and mentioned by each Watch.
+	retelling, mentioned bool
 	// awaiting is pending while a new leader waits to be told of the parts in its queue.
 	awaiting timers.Timer
 	// partsSeen is when a part was last seen to wait.
@@ -63,7 +65,20 @@ func (l *link) connected() {
 		l.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{OldPieces: slices.Clone(l.state.OldPieces)}}})
 	}
 	l.planner.ParentConnected()
-	l.timers.Set(&l.rewatch, l.env.Now().Add(rewatchWithin), l.planner.WithdrawUnmentioned)
+	l.retelling = true
+	l.awaitMentions()
+}
+
+// awaitMentions waits for as long as the parent goes on naming parts, until it has named them all.
+func (l *link) awaitMentions() {
+	l.mentioned = false
+	l.timers.Set(&l.rewatch, l.env.Now().Add(rewatchWithin), func() {
+		if l.retelling && l.mentioned {
+			l.awaitMentions()
+		} else {
+			l.planner.WithdrawUnmentioned()
+		}
+	})
 }
 
 func (l *link) Restored() (alone, fenced bool) { return l.state.RestoredAlone, l.lobby.HasFence() }
@@ -100,6 +115,7 @@ func (l *link) saveLoss(at core.Time) {
 }
 
 func (l *link) Watch(part *wire.Part) {
+	l.mentioned = true
 	l.renumber(part)
 	if part.CandidateOf != 0 {
 		l.fleet.KillStrays(part.CandidateOf)
@@ -108,6 +124,7 @@ func (l *link) Watch(part *wire.Part) {
 }
 
 func (l *link) Watched() {
+	l.retelling = false
 	l.lobby.MarksCompared()
 	l.timers.Stop(&l.awaiting)
 	l.planner.WithdrawUnmentionedBookings()

@@ -36,3 +36,26 @@ func TestANewLeaderAnswersWhileItIsToldOfManyParts(t *testing.T) {
 		t.Error("the parent has not heard that its turn has come")
 	}
 }
+
+func TestPartsKeepTheirPlacesForAsLongAsTheyAreBeingNamed(t *testing.T) {
+	t.Parallel()
+	r := rigOf(t, crowdedSite)
+	watch := func(job uint64) {
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: r.partOf(job, "zed", 2000, time.Hour)}}})
+	}
+	watch(1000)
+	watch(2000)
+	r.Disconnected(parent)
+	r.Connected(parent)
+	for second := range 12 {
+		watch(1000)
+		r.until(float64(second + 1))
+	}
+	if r.planner.Part(2000) == nil {
+		t.Error("a part has lost its place before the parent could name it")
+	}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Watched{Watched: &wire.Watched{}}})
+	if r.until(12 + rewatchWithin.Seconds()); r.planner.Part(2000) != nil || r.planner.Part(1000) == nil {
+		t.Error("it has not kept just the part that was named")
+	}
+}
