@@ -10,7 +10,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md), [surveys that follow change](surveys-that-follow-change.md), [why the plan misses its goals](why-the-plan-misses-its-goals.md) |
 | Replication, network and time | [replicating rows](replicating-rows.md), [demoting a replica](demoting-a-replica.md), [adding and moving replicas](adding-and-moving-replicas.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
 | Failures, as designs | [a copy of the log](a-copy-of-the-log.md) |
-| Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [turnover](turnover.md), [where the time goes](where-the-time-goes.md), [a step that is ready](a-step-that-is-ready.md), [memory](memory.md), [stowing scripts](stowing-scripts.md), [copying all the rows](copying-all-the-rows.md), [command line speed](command-line-speed.md) |
+| Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [bounding callers' work](bounding-callers-work.md), [limits and metrics](limits-and-metrics.md), [turnover](turnover.md), [where the time goes](where-the-time-goes.md), [a step that is ready](a-step-that-is-ready.md), [memory](memory.md), [stowing scripts](stowing-scripts.md), [copying all the rows](copying-all-the-rows.md), [command line speed](command-line-speed.md) |
 | Nodes that fail | [silent machines](silent-machines.md), [arbiters](arbiters.md), [searching for a receipt](searching-for-a-receipt.md), [failed launches](failed-launches.md), [counting restarts](counting-restarts.md), [two contracts](two-contracts.md), [one way to a loss](one-way-to-a-loss.md), [declaring what exits mean](declaring-what-exits-mean.md), [nodes that cannot launch](nodes-that-cannot-launch.md), [a doubt about a limit](a-doubt-about-a-limit.md), [leaving a job that runs once alone](leaving-a-job-that-runs-once-alone.md), [limits that stay](limits-that-stay.md) |
 | Preparing nodes | [phases](phases.md), [staging files](staging-files.md), [what a copy may replace](what-a-copy-may-replace.md), [a job's two ends](a-jobs-two-ends.md), [a job and its epilogs take turns](epilogs-wait.md), [closing known rows](closing-known-rows.md), [taking nodes out](taking-nodes-out.md), [switching machines off](switching-machines-off.md) |
 | Coupled applications | [services and needs](services-and-needs.md), [stopping in order](stopping-in-order.md), [outliving a node](outliving-a-node.md), [campaigns](campaigns.md), [mending chains](mending-chains.md), [looking inside](looking-inside.md), [interactive jobs](interactive-jobs.md) |
