@@ -113,7 +113,7 @@ func warmUp() {
 	step.LoadCodecs()
 	resetSignals()
 	oomScore()
-	step.Stopping(os.Getenv(step.MarkName)) // Its watchdog's first answer is slow too.
+	step.Stopping(os.Getenv(step.MarkName))                   // Its watchdog's first answer is slow too.
 	if self, err := os.FindProcess(os.Getpid()); err == nil { // That tries whether the kernel has descriptors for processes.
 		_ = self.Release() // Nothing else has it.
 	}
