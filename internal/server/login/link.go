@@ -21,6 +21,8 @@ const (
 	// The pause before another try doubles from firstPause to longestPause. After a refusal it goes on to refusedPause,
 	// since a centre may ban those who fail often.
 	firstPause, longestPause, refusedPause = 4 * time.Second, time.Minute, 15 * time.Minute
+	// After usualRefusals in a row, which take two hours, it doubles again. After mostRefusals only a shared connection ends it.
+	usualRefusals, mostRefusals = 16, 24
 	// requestPatience is how long an answer may take, beyond any time that the request itself allows.
 	requestPatience = 30 * time.Second
 	// largestAnswer bounds what a login node can make the bridge read.
@@ -34,8 +36,10 @@ type Link struct {
 	ctx    context.Context
 	bridge Bridge
 	log    *slog.Logger
-	// pause is the next to follow a failure, and afterRefusal the last since a login that worked. Only the latest connection's goroutine uses them.
-	pause, afterRefusal time.Duration
+	// pause is the next to follow a failure. Only the latest connection's goroutine uses it, and refusals.
+	pause time.Duration
+	// refusals counts those since a login that worked.
+	refusals int
 
 	mu sync.Mutex
 	// latest is the connection that is up, is being made, or has last failed. It is nil if the next use is to make one.
@@ -91,13 +95,24 @@ func (l *Link) follow(c *connection) {
 func (l *Link) rest(refused bool) {
 	pause := l.pause
 	if l.pause = min(2*l.pause, longestPause); refused {
-		l.afterRefusal = min(max(firstPause, 2*l.afterRefusal), refusedPause)
-		pause = max(pause, l.afterRefusal)
+		pause = max(pause, pauseAfter(l.refusals))
 	}
+	endless := refused && l.refusals >= mostRefusals
 	shared := func() bool { return refused && sshCommand(l.ctx, l.bridge.Settings.Login, "-O", "check").Run() == nil }
-	for until, was := time.Now().Add(pause), shared(); time.Now().Before(until) && l.ctx.Err() == nil && (was || !shared()); {
-		time.Sleep(min(firstPause, time.Until(until)))
+	for until, was := time.Now().Add(pause), shared(); (endless || time.Now().Before(until)) && l.ctx.Err() == nil; {
+		is := shared()
+		if is && !was {
+			return
+		}
+		was = is
+		time.Sleep(firstPause)
 	}
+}
+
+// pauseAfter returns the one that follows so many refusals in a row.
+func pauseAfter(refusals int) time.Duration {
+	refusals = min(refusals, mostRefusals)
+	return min(firstPause<<(refusals-1), refusedPause) << max(0, refusals-usualRefusals)
 }
 
 // connected reports whether there is a connection, and makes none.
@@ -122,6 +137,11 @@ func (l *Link) use(c *connection) {
 			c.refused = shell.wasRefused()
 		}
 	}
+	if c.refused {
+		if l.refusals++; l.refusals >= mostRefusals {
+			err = fmt.Errorf("%w; after %d refusals Tutti tries again only once you open a shared connection, or restart the site", err, l.refusals)
+		}
+	}
 	if err != nil {
 		c.failure = fmt.Errorf("cannot use %s: %w", l.name(), err)
 		l.log.Warn("no connection to the login node", "error", c.failure)
@@ -129,7 +149,7 @@ func (l *Link) use(c *connection) {
 	if close(c.made); err != nil {
 		return
 	}
-	l.afterRefusal = 0
+	l.refusals = 0
 	l.log.Info("connected to the login node", "account", c.account.Name)
 	for {
 		stream, err := c.session.AcceptStream()
