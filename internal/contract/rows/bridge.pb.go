@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	tuttiv1 "tutti/api/tuttiv1"
 	wire "tutti/internal/contract/wire"
 	unsafe "unsafe"
 )
@@ -617,6 +618,8 @@ type BridgeHold_Piece struct {
 	FellSilent bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
 	// Dead has those of its nodes that an admin has declared so, perhaps before it had ended.
 	Dead []string `protobuf:"bytes,12,rep,name=dead,proto3" json:"dead,omitempty"`
+	// Folder is the script's working folder, as its first node has it.
+	Folder *tuttiv1.FileIdentity `protobuf:"bytes,13,opt,name=folder,proto3" json:"folder,omitempty"`
 	// Retries counts the pilots that it has had before this one, in the same reservation.
 	Retries uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
 	// StagedFrom is when its pilot was told to run the stage-in, until that has been charged for.
@@ -755,6 +758,13 @@ func (x *BridgeHold_Piece) GetFellSilent() bool {
 func (x *BridgeHold_Piece) GetDead() []string {
 	if x != nil {
 		return x.Dead
+	}
+	return nil
+}
+
+func (x *BridgeHold_Piece) GetFolder() *tuttiv1.FileIdentity {
+	if x != nil {
+		return x.Folder
 	}
 	return nil
 }
@@ -972,7 +982,7 @@ var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xbc\x03\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xbc\x03\n" +
 	"\vBridgeState\x12\x1b\n" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
@@ -987,7 +997,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xba\x11\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xea\x11\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -1025,7 +1035,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x95\x06\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xc5\x06\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1040,7 +1050,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	" \x01(\bR\texplained\x12\x1f\n" +
 	"\vfell_silent\x18\v \x01(\bR\n" +
 	"fellSilent\x12\x12\n" +
-	"\x04dead\x18\f \x03(\tR\x04dead\x12\x19\n" +
+	"\x04dead\x18\f \x03(\tR\x04dead\x12.\n" +
+	"\x06folder\x18\r \x01(\v2\x16.tutti.v1.FileIdentityR\x06folder\x12\x19\n" +
 	"\aretries\x18\x84\x02 \x01(\rR\aretries\x12 \n" +
 	"\vstaged_from\x18\x8c\x06 \x01(\x03R\n" +
 	"stagedFrom\x12\"\n" +
@@ -1102,6 +1113,7 @@ var file_tutti_rows_bridge_proto_goTypes = []any{
 	(wire.Outcome)(0),              // 14: tutti.wire.Outcome
 	(*wire.RunStatus)(nil),         // 15: tutti.wire.RunStatus
 	(*Times)(nil),                  // 16: tutti.rows.Times
+	(*tuttiv1.FileIdentity)(nil),   // 17: tutti.v1.FileIdentity
 }
 var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	3,  // 0: tutti.rows.BridgeState.prologs:type_name -> tutti.rows.BridgeState.PrologsEntry
@@ -1124,12 +1136,13 @@ var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	15, // 17: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
 	15, // 18: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
 	10, // 19: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
-	11, // 20: tutti.rows.BridgeHold.Queued.waiting:type_name -> tutti.wire.Part
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 20: tutti.rows.BridgeHold.Piece.folder:type_name -> tutti.v1.FileIdentity
+	11, // 21: tutti.rows.BridgeHold.Queued.waiting:type_name -> tutti.wire.Part
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }

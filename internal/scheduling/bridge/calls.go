@@ -69,6 +69,7 @@ func (p *piece) note() {
 	case h.row.Phase == going && status.Ended == 0, status.Unheard != "":
 		// Each can change only so often, whatever the pilot says.
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
+		p.row.Folder = cmp.Or(p.row.Folder, share.GetFolder())
 		p.noteStart(share, p.offset)
 		p.noteReadiness(share, p.offset)
 	}

@@ -172,7 +172,7 @@ func (b *book) awaitWord(p *piece) {
 			status.Unheard = ""
 		}
 	}
-	if p.hear(p.isEmpty); p.look.due && !p.look.begun {
+	if p.hear(p.isEmpty); p.look.due && p.look.next != core.Never && b.reached(h, p.look.next) {
 		b.lookInFolder(p)
 	}
 	b.reached(h, core.Time(status.Fence))

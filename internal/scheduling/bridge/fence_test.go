@@ -176,7 +176,12 @@ type sharedFolder struct {
 	end *wire.ShareState
 }
 
-func (m *sharedFolder) FindReceipt(*wire.Receipt) *wire.ShareState { return m.end }
+func (m *sharedFolder) FindReceipt(*wire.Receipt) *wire.Receipt {
+	if m.end == nil {
+		return &wire.Receipt{Finding: wire.Finding_FINDING_NONE}
+	}
+	return &wire.Receipt{Finding: wire.Finding_FINDING_FOUND, Exit: m.end}
+}
 
 func TestNoFenceOfAnUnheardScriptIsLiftedBeforeALookForItsReceipt(t *testing.T) {
 	for story, lift := range map[string]func(*flown){

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -27,10 +28,22 @@ func (p *piece) takeReceipt(receipt *wire.PilotReceipt) {
 }
 
 // A pilot that is cut off from Slurm too can leave word of an exit with 0 only in the script's working folder. So the bridge's
-// machine looks there before the fence of an unheard script is lifted. It finds nothing if it cannot read that folder.
+// machine looks there before the fence of an unheard script is lifted. There is no receipt only if it has read that very folder, or lacks
+// one that is on the node's own disk. After any other answer nobody knows whether the script had completed.
+
+// A look that cannot tell is tried mostLooks times, lookPause apart.
+const (
+	mostLooks = 4
+	lookPause = 10 * time.Second
+)
 
 // A look is how far that has come. A new leader looks again.
-type look struct{ due, begun, over bool }
+type look struct {
+	due, over bool
+	// tries counts those that could not tell, and next is when another may begin.
+	tries int
+	next  core.Time
+}
 
 // owesLook reports whether the piece's fence must stand until there has been one.
 func (p *piece) owesLook() bool {
@@ -40,13 +53,30 @@ func (p *piece) owesLook() bool {
 }
 
 func (b *book) lookInFolder(p *piece) {
-	p.look.begun = true
+	p.look.next = core.Never
 	machine, blank := b.machine, agent.BlankReceipt(p.row.Incarnation, p.hold.id.Job, p.task(), p.task().Script)
-	var end *wire.ShareState
-	b.env.Background(func() { end = machine.FindReceipt(blank) }, func() {
-		if p.look.over = true; end != nil && b.pilots[p.row.Token] == p {
-			p.takeReceipt(&wire.PilotReceipt{Share: end, Findings: &wire.Findings{Explained: true, ExitedWithZero: true}})
+	blank.Folder = p.row.Folder
+	var answer *wire.Receipt
+	b.env.Background(func() { answer = machine.FindReceipt(blank) }, func() {
+		if b.pilots[p.row.Token] == p {
+			p.weighLook(answer)
+			b.wake(p.hold)
 		}
-		b.wake(p.hold)
 	})
+}
+
+func (p *piece) weighLook(answer *wire.Receipt) {
+	status := p.row.Status
+	switch finding := answer.GetFinding(); {
+	case answer.GetExit() != nil:
+		p.takeReceipt(&wire.PilotReceipt{Share: answer.Exit, Findings: &wire.Findings{Explained: true, ExitedWithZero: true}})
+	case finding == wire.Finding_FINDING_NONE, finding == wire.Finding_FINDING_NO_FOLDER && !p.row.Folder.GetShared():
+	case p.look.tries+1 < mostLooks:
+		p.look.tries, p.look.next = p.look.tries+1, p.hold.env.Now().Add(lookPause)
+		return
+	case p.row.Ending == nil && jobspec.Lost(status.Outcome) && !status.Untold:
+		status.Untold, status.Detail = true, status.Detail+", and the bridge's machine could not read its folder to see whether it had completed"
+		p.hold.save()
+	}
+	p.look.over = true
 }

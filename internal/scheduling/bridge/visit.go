@@ -10,8 +10,8 @@ type Machine interface {
 	StandIn(*wire.Visit)
 	// Copy carries out one end of a transfer, and says how that stands. It may block.
 	Copy(*wire.CopyOrder) *wire.CopyReport
-	// FindReceipt returns the end in a receipt in a script's working folder, or nil. It may block.
-	FindReceipt(blank *wire.Receipt) *wire.ShareState
+	// FindReceipt looks in a script's working folder. Its answer has no finding if it could not tell. It may block.
+	FindReceipt(blank *wire.Receipt) *wire.Receipt
 }
 
 // UseMachine gives the bridge one.

@@ -44,9 +44,7 @@ func (*Host) Lacks(visit *wire.Visit) bool {
 }
 
 // FindReceipt implements bridge.Machine.
-func (*Host) FindReceipt(blank *wire.Receipt) *wire.ShareState {
-	return lookForReceipt(blank).Exit
-}
+func (*Host) FindReceipt(blank *wire.Receipt) *wire.Receipt { return lookForReceipt(blank) }
 
 // StandIn implements bridge.Machine.
 func (h *Host) StandIn(visit *wire.Visit) {

@@ -58,19 +58,19 @@ func (m *Machine) StandIn(visit *wire.Visit) {
 	}()
 }
 
-// FindReceipt implements bridge.Machine. It waits for the login node, since finding none may run the piece again.
+// FindReceipt implements bridge.Machine. It waits for the login node, since a look that fails holds the workflow.
 // It leaves logging in to the leader's scans, since this replica may cease to lead meanwhile.
-func (m *Machine) FindReceipt(blank *wire.Receipt) *wire.ShareState {
+func (m *Machine) FindReceipt(blank *wire.Receipt) *wire.Receipt {
 	said, err := m.call(findReceiptMethod, m.Owner, blank)
 	for err != nil && m.Link.ctx.Err() == nil {
 		if time.Sleep(firstPause); m.Link.connected() {
 			said, err = m.call(findReceiptMethod, m.Owner, blank)
 		}
 	}
-	if end := (&wire.ShareState{}); said.Yes && proto.Unmarshal(said.Message, end) == nil {
-		return end
+	if found := (&wire.Receipt{}); proto.Unmarshal(said.Message, found) == nil {
+		return found
 	}
-	return nil
+	return &wire.Receipt{}
 }
 
 // newHost returns one that calls the bridge as a pilot does.
@@ -97,9 +97,7 @@ func (s *server) actAsMachine(r request) (said answer) {
 		return s.copy(r.Message)
 	} else if blank := (&wire.Receipt{}); r.Method == findReceiptMethod && proto.Unmarshal(r.Message, blank) == nil && blank.Task != nil {
 		blank.Task.User = s.account.Name
-		end := s.host.FindReceipt(blank)
-		said.Yes = end != nil
-		said.Message, _ = proto.Marshal(end) // It came in a message.
+		said.Message, _ = proto.Marshal(s.host.FindReceipt(blank)) // It came in a message.
 	} else if visit := (&wire.Visit{}); proto.Unmarshal(r.Message, visit) == nil {
 		if visit.Owner = s.account.Name; r.Method == standInMethod {
 			s.host.StandIn(visit)

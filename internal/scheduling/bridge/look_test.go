@@ -1,0 +1,54 @@
+package bridge
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A looker is a Machine that gives some findings in turn, and then repeats the last.
+type looker struct {
+	Machine
+	findings []wire.Finding
+}
+
+func (m *looker) FindReceipt(*wire.Receipt) *wire.Receipt {
+	answer := &wire.Receipt{Finding: m.findings[0]}
+	m.findings = m.findings[min(1, len(m.findings)-1):]
+	return answer
+}
+
+func TestAPieceRunsAgainOnlyIfALookHasRuledItsReceiptOut(t *testing.T) {
+	t.Parallel()
+	const failed, none, noFolder = wire.Finding_FINDING_UNSPECIFIED, wire.Finding_FINDING_NONE, wire.Finding_FINDING_NO_FOLDER
+	for story, test := range map[string]struct {
+		findings []wire.Finding
+		shared   bool
+		want     jobspec.Fate
+	}{
+		"the folder has none":             {[]wire.Finding{none}, true, jobspec.RunsAgain},
+		"every look fails":                {[]wire.Finding{failed}, true, jobspec.InDoubt},
+		"the first looks fail":            {[]wire.Finding{failed, noFolder, none}, true, jobspec.RunsAgain},
+		"a shared folder is not mounted":  {[]wire.Finding{noFolder}, true, jobspec.InDoubt},
+		"the folder is on the node's own": {[]wire.Finding{noFolder}, false, jobspec.RunsAgain},
+	} {
+		f := started(t)
+		f.UseMachine(&looker{findings: test.findings})
+		f.book.find(1000, 1).row.Tasks[0].Script = &tuttiv1.Script{Text: "true"}
+		f.call.Share.Folder = &tuttiv1.FileIdentity{Shared: test.shared}
+		f.pass(1)
+		f.loseFirstNode()
+		f.pass(120)
+		for _, m := range f.heard {
+			if end := m.GetReport().GetPieces(); end != nil && end[0].Ended != 0 && end[0].Fence == 0 &&
+				jobspec.Decide(false, jobspec.Attempt{Outcome: end[0].Outcome, Runs: end, Work: end}).Fate != test.want {
+				t.Errorf("if %s, the parent hears %v", story, end[0])
+			}
+		}
+		if f.piece().Fence != 0 {
+			t.Errorf("if %s, its fence stands: %v", story, f.piece())
+		}
+	}
+}
