@@ -1,0 +1,57 @@
+# Overtaking the test of a hold
+
+## The problem
+
+On busy real Slurm, coupling added 15 to 36 s to a workflow's median wait, and the ratio of the means was 1.21. The goals were 10 s and 1.05.
+About 8 s were known to be at the gate, and about 8 in [testing a hold](testing-a-hold.md). While any cluster tests one, the workflow cannot move, and nodes that come free go to lower jobs.
+
+## The least that it could be
+
+A pilot starts at the main scheduler's next run, within 3 s: 2.2 s for the later of two. A scan must then show it running, and another must show that 6 s later, since Slurm saves its state only every 5 s.
+A crash before that would kill a piece that had started. T follows by half a second. **That is 9 s, which no plain job pays,** and no command says when Slurm has saved.
+
+## The options
+
+Each row is `go run ./benchmarks/busy-slurm -seeds 96 -first 101 short`, with 4,263 workflows. Uncoupled, their mean wait is 77 s and their median 27 s.
+Twenty seeds could not tell the rows apart. Even here two rows that differ by a trifle differ by up to 2 s, as the third row shows.
+The switches are in the commits "Try ways to shorten a workflow's wait on Slurm" and "Try dropping an untested hold without the parent".
+
+| Design | Mean, s | Median, s | Ordinary jobs' ratio | Points lost | Taken back |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 80 | 47 | 1.07 | 1.22 | 0 |
+| **What is not allowed, to bound the gain** | | | | | |
+| No wait for Slurm to save a pilot | 74 | 42 | 1.06 | 0.96 | 0 |
+| No wait for a pass | 73 | 41 | 1.08 | 1.17 | 0 |
+| Nor for the plan of a higher job that is new | 68 | 35 | 1.05 | 0.98 | 0 |
+| **At the gate** | | | | | |
+| Date the pilot by its first call, and rest less between rounds | 81 | 49 | 1.07 | 1.06 | 0 |
+| **Any cluster has the parent drop an untested start** | | | | | |
+| A move, for any much better start | 79 | 47 | 1.06 | 1.16 | 0 |
+| A first hold, for the same | 77 | 43 | 1.07 | 1.10 | 221 |
+| Both | 78 | 44 | 1.08 | 1.07 | 244 |
+| Both, but a first hold only while that cluster tests it | 78 | 43 | 1.07 | 1.12 | 0 |
+| Both, but only if that cluster had set T | 75 | 43 | 1.05 | 1.08 | 217 |
+| Both, but only for nodes that are free now | 73 | 40 | 1.04 | 1.10 | 76 |
+| **Only the cluster that tests drops it, for nodes that are free now** | 78 | 44 | 1.05 | 1.10 | 0 |
+| The same, with moves dropped by the parent | 77 | 43 | 1.06 | 1.16 | 0 |
+| **Chosen:** any cluster tells of free nodes, and one that still tests drops a first hold | **75** | **41** | 1.03 | 1.08 | 0 |
+
+No design had a late start. The last three also scan at once on a pilot's first call. By itself that takes 0.4 s off the 9.8 s from a reservation's beginning to the scripts, and the points at the gate from 0.44 to 0.41.
+
+## Why that one
+
+A hold on nodes that are free now needs no pass, so it can start at once. Dropping a test for any better start only begins another test.
+
+If the parent drops a first hold by itself, every cluster may just have confirmed it. No client has then been told, but a new leader would have shown it, and the audit counts it as taken back.
+So the parent only asks the bridges that have not confirmed, and one that has done so meanwhile says nothing. The test itself is unchanged, and the new hold takes it like any other.
+
+**It costs** an attempt for each first hold that is dropped, which counts among `false_starts`, and one more look at each hold on each scan for its first 40 s.
+
+## Wrong guesses
+
+- We expected the blocked moves to matter most. The first hold does, since the parent moves nothing before it has promised.
+- We expected that a bridge could do this alone. Half of the gain is from the cluster that has passed its test, while its partner has not.
+
+## What stands in the way
+
+Coupling still adds 14 s to the simulated median. Of those, 9 are the gate. Waiting for a new higher job's plan costs 6 s, and only backfill knows all that such a job needs.
