@@ -161,7 +161,7 @@ func (s *callSite) play(stage *calls.Stage, load calls.Load, o CallOptions) (f F
 	loading.Wait()
 	close(over)
 	watching.Wait()
-	if err := cmp.Or(agentsErr, killErr); err != nil {
+	if err := cmp.Or(agentsErr, killErr, ctx.Err()); err != nil {
 		return f, err
 	}
 
