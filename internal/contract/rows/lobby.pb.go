@@ -122,7 +122,9 @@ type Ticket struct {
 	// Unannounced is set from when a restore holds the job until a leader has put that in its history and events.
 	Unannounced bool `protobuf:"varint,6900,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// Beneath is set while the job's hold is a revocation's. It is the hold that the job had before, if any.
-	Beneath       *tuttiv1.Cause `protobuf:"varint,6901,opt,name=beneath,proto3,enum=tutti.v1.Cause,oneof" json:"beneath,omitempty"`
+	Beneath *tuttiv1.Cause `protobuf:"varint,6901,opt,name=beneath,proto3,enum=tutti.v1.Cause,oneof" json:"beneath,omitempty"`
+	// Released in is the mark of a sweep that released the job, and kept it out of the queue until its own end.
+	ReleasedIn    uint64 `protobuf:"fixed64,7000,opt,name=released_in,json=releasedIn,proto3" json:"released_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Ticket) GetBeneath() tuttiv1.Cause {
 		return *x.Beneath
 	}
 	return tuttiv1.Cause(0)
+}
+
+func (x *Ticket) GetReleasedIn() uint64 {
+	if x != nil {
+		return x.ReleasedIn
+	}
+	return 0
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -875,7 +884,9 @@ type Sweep struct {
 	// Request has its ids in order and once each. Its step is the last that has come.
 	Request *tuttiv1.ChangeRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// Receipt is the key of the row that will say that it is complete, if the request has a key.
-	Receipt       []byte `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Mark tells it from all others. It is zero in older rows.
+	Mark          uint64 `protobuf:"fixed64,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +947,13 @@ func (x *Sweep) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Sweep) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 // Swept says what came of one slice of a sweep or, as its receipt, of them all.
@@ -1211,7 +1229,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xb4\x05\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xd6\x05\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -1232,7 +1250,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\aretries\x18\xec@ \x01(\x05R\aretries\x12\x17\n" +
 	"\x06inputs\x18\xa8- \x01(\x06R\x06inputs\x12!\n" +
 	"\vunannounced\x18\xf45 \x01(\bR\vunannounced\x12/\n" +
-	"\abeneath\x18\xf55 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\abeneath\x88\x01\x01B\n" +
+	"\abeneath\x18\xf55 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\abeneath\x88\x01\x01\x12 \n" +
+	"\vreleased_in\x18\xd86 \x01(\x06R\n" +
+	"releasedInB\n" +
 	"\n" +
 	"\b_beneath\"o\n" +
 	"\x06Recall\x12\x18\n" +
@@ -1303,12 +1323,13 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"revocationB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
-	"\x06_limit\"~\n" +
+	"\x06_limit\"\x92\x01\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.tutti.v1.ChangeRequestR\arequest\x12\x18\n" +
-	"\areceipt\x18\x04 \x01(\fR\areceipt\"M\n" +
+	"\areceipt\x18\x04 \x01(\fR\areceipt\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\x06R\x04mark\"M\n" +
 	"\x05Swept\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\x04R\arefused\x12\x14\n" +

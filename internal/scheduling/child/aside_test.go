@@ -13,7 +13,7 @@ import (
 // stalledChange leaves a change with most of its rows still to be written.
 func (r *rig) stalledChange(user string, request *tuttiv1.ChangeRequest) {
 	r.host.DiskStalled = true
-	r.Serve(&core.Call{User: user, Request: request, Done: func(func() proto.Message, error) {}})
+	r.Serve(&core.Call{User: user, Admin: user == "admin", Request: request, Done: func(func() proto.Message, error) {}})
 	r.until(r.Child.env.Now().Sub(zero).Seconds() + 1)
 }
 
@@ -85,5 +85,27 @@ func TestAnotherUsersChangeAndArrayDoNotWaitForALongChange(t *testing.T) {
 	r.slowly(2, 3, func() {})
 	if ann, bob, cat := len(r.jobs.of("ann")), len(r.jobs.of("bob")), len(r.jobs.of("cat")); ann == 0 || bob != 0 || cat != 300 {
 		t.Errorf("ann has %d tasks, bob %d and cat %d", ann, bob, cat)
+	}
+}
+
+// The new leader finds the first jobs in its queue, of which only the very first was there before the release.
+func TestANewLeaderGoesOnWithAReleaseAside(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("dee", 8, 6000, 6000))
+	ids := append(r.queueOf(1, false), r.queueOf(20_000, true)...)
+	r.stalledChange("admin", &tuttiv1.ChangeRequest{Ids: ids, Held: new(false)})
+	r.host.SaveOnce()
+	r.lead(r.site)
+	r.slowly(1, 2, func() {})
+	r.host.DiskStalled = true
+	coretest.Call(r.Child, "bob", &tuttiv1.SubmitRequest{Spec: spec("bob", 1, 60, 60)})
+	r.until(2.1)
+	if queued := r.planner.Tree.Len(); queued != 1 || !r.jobs.get(ids[0]).queued() || r.jobs.of("bob")[0].queued() {
+		t.Errorf("%d jobs are in the queue, and the other user's is %v", queued, r.jobs.of("bob")[0].row.State)
+	}
+	r.host.DiskStalled = false
+	r.host.SaveOnce()
+	if r.until(5); r.planner.Tree.Len() != len(ids) {
+		t.Errorf("%d jobs are in the queue in the end", r.planner.Tree.Len())
 	}
 }

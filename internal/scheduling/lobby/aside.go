@@ -9,7 +9,7 @@ import (
 
 // Changing a job's rows takes some fifty times as long as taking it out of the queue, or putting it in. So passes wait only for that.
 // A cancel or a hold first sets its jobs aside, and then changes them. A release changes its jobs while they are aside,
-// and then brings them back. Which jobs are aside is not saved.
+// and then brings them back. A new leader sets them aside again.
 
 // asidePerSlice is how many jobs a slice sets aside or brings back. A job that it changes counts for changeWork of those.
 const (
@@ -27,7 +27,7 @@ const (
 )
 
 // lineUpSweep chooses a sweep's stages. One that sets a limit or a priority moves its jobs within the queue, so it cannot be made
-// aside. Nor can a release that another leader has begun, or a hold that its user has no memory for, which may be refused.
+// aside. Nor can a hold that its user has no memory for, which may be refused.
 func (l *Lobby) lineUpSweep(s *sweep) {
 	r := s.Request
 	s.torn = s.done > len(s.refused) || len(s.early) > 0
@@ -35,7 +35,9 @@ func (l *Lobby) lineUpSweep(s *sweep) {
 	switch s.stage = changing; {
 	case r.Limit != nil || r.Priority != nil:
 	case !jobspec.Withdraws(r):
-		s.unseen = !s.torn
+		if s.unseen = !s.torn || s.Mark != 0 && s.done < len(r.Ids); s.unseen && s.torn {
+			s.stage = settingAside
+		}
 	case r.Cancel || l.affordsEvents(s.User, &rows.Change{Admin: s.Admin, Hold: new(holdBy(true))}) == nil:
 		s.unseen, s.stage, s.looked = true, settingAside, s.done
 	}
@@ -47,10 +49,15 @@ func (s *sweep) tears() bool {
 	return !s.unseen || s.stage == settingAside || s.stage == bringingBack && !jobspec.Withdraws(s.Request)
 }
 
+// looksOn reports whether its first stage has ids left. A release looks at those that an earlier leader has done.
+func (s *sweep) looksOn() bool {
+	return s.looked < s.done || jobspec.Withdraws(s.Request) && s.looked < len(s.Request.Ids)
+}
+
 // setSomeAside does a slice of the first stage, and reports whether it has saved anything.
 func (l *Lobby) setSomeAside(s *sweep) (saved bool) {
 	early := &rows.Swept{}
-	for work := 0; work < asidePerSlice && s.looked < len(s.Request.Ids) && len(s.busy) == 0; {
+	for work := 0; work < asidePerSlice && s.looksOn() && len(s.busy) == 0; {
 		id := s.idAt(s.looked)
 		a := l.arrays[id]
 		if a == nil {
@@ -78,6 +85,8 @@ func (l *Lobby) setSomeAside(s *sweep) (saved bool) {
 // mayGoByTasks reports whether an array's tasks are to be set aside now. If not, it has dealt with the array, or has the sweep wait for it.
 func (l *Lobby) mayGoByTasks(s *sweep, a *array, early *rows.Swept) bool {
 	switch id := a.row.Id; {
+	case !jobspec.Withdraws(s.Request):
+		return true
 	case len(a.row.Chores) > 0:
 		s.busy = append(s.busy, a)
 		return false
@@ -94,7 +103,13 @@ func (l *Lobby) mayGoByTasks(s *sweep, a *array, early *rows.Swept) bool {
 // withdraw sets a job or a task aside, and returns how much work that was. It changes one at once if that affects others by more than its place.
 func (l *Lobby) withdraw(s *sweep, id uint64, early *rows.Swept) (work int) {
 	job, ok := l.changeable(id)
-	if !ok || !s.mayChange(job.User) || !s.Request.Cancel && job.Begun {
+	switch {
+	case !ok || !s.mayChange(job.User) || !s.Request.Cancel && job.Begun:
+		return 1
+	case !jobspec.Withdraws(s.Request):
+		if job.Ticket.GetReleasedIn() == s.Mark {
+			l.setAside(s, id)
+		}
 		return 1
 	}
 	a := l.arrays[job.Ticket.GetArray()]
@@ -138,14 +153,15 @@ func (ss *sweeps) cancelledEarly(id uint64) bool {
 	return slices.ContainsFunc(ss.line, func(s *sweep) bool { return s.Request.Cancel && s.early[id] })
 }
 
-// keepAside comes before the release of a job. If a sweep is making that aside, the job joins the queue with the rest.
-func (l *Lobby) keepAside(id uint64, job Job) {
+// keepAside comes before the release of a job. If a sweep is making that aside, it returns its mark, and the job joins the queue with the rest.
+func (l *Lobby) keepAside(id uint64, job Job) (mark uint64) {
 	for _, s := range l.sweeps.line {
-		if s.unseen && s.stage == changing && !jobspec.Withdraws(s.Request) && s.begun && !Open(job.Ticket) && s.covers(id, job) {
+		if s.unseen && s.begun && s.stage != bringingBack && !jobspec.Withdraws(s.Request) && !Open(job.Ticket) && s.covers(id, job) {
 			l.setAside(s, id)
-			return
+			return s.Mark
 		}
 	}
+	return 0
 }
 
 // bringSomeBack does a slice of the last stage. After a cancel or a hold, only a job that was refused has a place to go back to.

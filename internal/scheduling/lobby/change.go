@@ -51,6 +51,7 @@ func (l *Lobby) Change(call *core.Call, request *tuttiv1.ChangeRequest) error {
 		s.calls = append(s.calls, call)
 		l.sweeps.add(s)
 		if s.prepared() || !l.isSmall(s) {
+			s.Mark = uint64(l.env.Now()) + s.number
 			l.saveSweep(s)
 		}
 		l.pursue(s)

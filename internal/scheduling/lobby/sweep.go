@@ -215,7 +215,7 @@ func (l *Lobby) sweepOn(s *sweep) {
 	switch {
 	case len(s.busy) > 0:
 		l.workOn(s.busy[0])
-	case s.stage == settingAside && s.looked < ids:
+	case s.stage == settingAside && s.looksOn():
 		if l.setSomeAside(s) {
 			l.countSlice()
 		}

@@ -106,5 +106,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(), Unseen: t.GetUnseen(),
 		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(), Recall: t.GetRecall(), Forfeited: t.GetForfeited(), Detached: t.GetDetached(),
 		Retries: t.GetRetries(), Inputs: t.GetInputs(), Unannounced: t.GetUnannounced(), Beneath: cmp.Or(t, noTicket).Beneath,
+		ReleasedIn: t.GetReleasedIn(),
 	}
 }

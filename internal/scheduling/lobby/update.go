@@ -109,9 +109,6 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	case rerunsUnasked(c, job):
 		l.keepInDoubt(id, job, c.By)
 	default:
-		if releases(c) {
-			l.keepAside(id, job)
-		}
 		l.setHold(id, *c.Hold, c.By)
 	}
 	l.takeWord(id, c)
@@ -179,6 +176,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	}
 	if hold == 0 {
 		t.Tries, t.TriesBefore, t.LastTry, t.Restored = 0, 0, "", 0
+		t.ReleasedIn = l.keepAside(id, job)
 		l.host.Note(id, "released by "+by)
 	} else {
 		l.host.Note(id, "held by "+by)
