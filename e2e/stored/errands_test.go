@@ -30,7 +30,7 @@ func openErrands(t *testing.T, prepare func(t *testing.T, path, place string) *f
 	check(os.WriteFile(program, []byte("#!/bin/sh\necho $TUTTI_JOB_ID $TUTTI_EVENT $TUTTI_TO >> \"$0.sent\"\n"), 0o700))
 	f = prepare(t, newest, errandSite)
 	text := strings.Replace(string(must(os.ReadFile(f.dir.SiteFile()))), failingNotifier, program, 1)
-	text = strings.Replace(text, "[notices]\n", "[notices]\nrecipients = ['*@example.org']\n", 1)
+	text = strings.Replace(text, "notices = {", "notices = { recipients = ['*@example.org'],", 1)
 	check(os.WriteFile(f.dir.SiteFile(), []byte(text), 0o600))
 	return ctx, f, program + ".sent"
 }
