@@ -101,7 +101,7 @@ func (a *allocator) withNews(layout *wire.Layout) *wire.Layout {
 	layout = &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Wish: wire.Wish(a.memory.wish.Load())}
 	layout.Reached = a.routes.reached()
 	if a.order.Task.Script.Hetjob {
-		layout.Cancelled = findCues(a.folder, a.memory).Cancelled
+		layout.Cancelled = findCues(a.memory).Cancelled
 	}
 	return layout
 }

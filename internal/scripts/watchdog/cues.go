@@ -16,22 +16,14 @@ import (
 // The launcher of a script that waits does everything else at the start, and then goes back to its gate. So a
 // launch that fails does so within its window. At the cue it takes up what has changed meanwhile.
 
-const (
-	// cuesFile is written by the agent, with the latest cues.
-	cuesFile = "cues"
-	// unneededFile is too, once a stop need not wait for other pieces. A request has no room for that.
-	unneededFile = "unneeded"
-)
-
 // Cue leaves the parent's cues for the script's watchdog.
 func (s *Scripts) Cue(order *wire.CueShare) {
-	s.handles[order.Share].leave(cuesFile, order, &wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: order}})
+	s.handles[order.Share].tell(&wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: order}})
 }
 
 // findCues returns the latest that the agent has left.
-func findCues(f folder, m *memory) *wire.CueShare {
+func findCues(m *memory) *wire.CueShare {
 	cues := &wire.CueShare{}
-	_ = f.read(cuesFile, cues) // There may be none yet.
 	for _, order := range m.orders() {
 		if more := order.GetCue(); more.GetBegin() || len(more.GetCancelled()) > len(cues.Cancelled) {
 			cues = more
@@ -59,19 +51,19 @@ func (w *watchdog) wasToldNotBegun() bool {
 	return n == 1
 }
 
-// followCues looks for those that the script awaits, to begin and to stop. It has a goroutine of its own, since a slow disk must not delay a kill.
+// followCues looks for those that the script awaits, to begin and to stop.
 func (w *watchdog) followCues() {
 	isKill := func(order *wire.ToAgent) bool { return order.GetKill() != nil }
 	for waits, needed := w.order.Task.Waits, w.order.Task.StopOrder > 0; waits || needed; <-w.wait.asked {
-		if waits && findCues(w.folder, w.memory).Begin {
-			meeting := presentMeeting(w.order, w.folder, w.memory)
+		if waits && findCues(w.memory).Begin {
+			meeting := presentMeeting(w.order, w.memory.rosters())
 			waits = false
 			w.events <- func() {
 				w.wait.cue = meeting
 				w.rules.Cue()
 			}
 		}
-		if needed && (w.folder.has(unneededFile) || slices.ContainsFunc(w.memory.orders(), isKill)) {
+		if needed && slices.ContainsFunc(w.memory.orders(), isKill) {
 			needed = false
 			w.events <- w.rules.Unneeded
 		}
@@ -84,9 +76,9 @@ func (w *watchdog) Begin() {
 }
 
 // presentMeeting returns an order's, with the leads and ports of the pieces that have moved. A tunnel's end does not move.
-func presentMeeting(order *wire.StartShare, f folder, m *memory) *wire.Meeting {
+func presentMeeting(order *wire.StartShare, rosters []*wire.Roster) *wire.Meeting {
 	var places []*wire.Place
-	for _, roster := range rostersIn(f, placesFile, m) {
+	for _, roster := range rosters {
 		places = jobspec.MergePlaces(places, roster.Places...)
 	}
 	fixed := append(farPieces(order), order.Task.Piece)

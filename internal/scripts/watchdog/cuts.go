@@ -71,9 +71,9 @@ func (w *watchdog) watchRoutes(first *wire.Endpoint) {
 
 // followLayout does something now, and after each change of the job's nodes, until it succeeds.
 func (w *watchdog) followLayout(do func() bool) {
-	done := "nothing"
+	done := -1
 	for gap := step.WatchGap; ; time.Sleep(gap) {
-		if stamp := stampOf(w.folder, w.memory); stamp == done || do() {
+		if stamp := stampOf(w.memory); stamp == done || do() {
 			done, gap = stamp, step.WatchGap
 		} else {
 			gap = min(2*gap, mostSurveyGap)

@@ -13,7 +13,7 @@ import (
 
 // fillDisk makes every write in the share's folder fail, by putting folders where its drafts would go.
 func (r *rig) fillDisk() {
-	for _, name := range []string{reportFile, rosterFile, signalsFile, receiptFile} {
+	for _, name := range []string{reportFile, rosterFile, receiptFile} {
 		draft := r.scripts.handles[r.order.Share].folder.path(name + ".new")
 		r.eventually("no draft is being written", func() bool { return os.Mkdir(draft, 0o700) == nil })
 	}

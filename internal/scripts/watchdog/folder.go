@@ -29,8 +29,6 @@ const (
 	placesFile = "places"
 	// swapFile is written by the agent if some of the script's other nodes have been replaced.
 	swapFile = "swap"
-	// signalsFile is written by the agent, with the signals that users have sent.
-	signalsFile = "signals"
 	// stoppedFile says that the script was stopped on purpose, while its agent was down.
 	stoppedFile = "stopped"
 	// requestsPipe is a FIFO that carries requests to the watchdog.

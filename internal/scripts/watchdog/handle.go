@@ -29,6 +29,7 @@ type handle struct {
 	folder  folder
 	spec    *rows.WatchdogSpec
 
+	telling   chan struct{} // closed once the latest order is handed in
 	leaving   chan struct{} // closed once the latest file is written
 	ended     chan struct{} // closed once the watchdog is gone, or has told of the end
 	concluded chan struct{} // closed once its end has been posted
@@ -72,13 +73,37 @@ func failure(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
+// makeFolder gives up on a disk that hangs, once the share could no longer start.
+func (w *handle) makeFolder() error {
+	made := make(chan error, 1)
+	go func() {
+		err := w.scripts.Occupied()
+		if err == nil {
+			err = w.folder.create(w.spec)
+		}
+		made <- err
+	}()
+	select {
+	case err := <-made:
+		return err
+	case <-time.After(max(0, core.Time(w.spec.Order.Window.Closes).Sub(Now())) + stalledAfter):
+	}
+	select {
+	case err := <-made: // It was the agent that was held up.
+		return err
+	case <-time.After(lastWordPatience):
+	}
+	go func() {
+		_ = <-made            // It may have made a part of it.
+		_ = w.folder.remove() // The next agent would take it for that of a script that may have begun.
+	}()
+	return errors.New("making its record took too long")
+}
+
 func (w *handle) spawn(endpoint, claim *os.File) error {
 	defer endpoint.Close()
 	defer claim.Close()
-	if err := w.scripts.Occupied(); err != nil {
-		return err
-	}
-	if err := w.folder.create(w.spec); err != nil {
+	if err := w.makeFolder(); err != nil {
 		return err
 	}
 	// The watchdog inherits its end of the bell, so there is no moment at which
@@ -105,24 +130,53 @@ func (w *handle) ask(more watch.Request) {
 	nudge(w.asked)
 }
 
-// leave writes a file for the watchdog, once the one before it is written, and wakes the
-// watchdog. It waits for the folder to be made. On a full disk, it hands in the order that has m.
-func (w *handle) leave(name string, m proto.Message, order *wire.ToAgent) {
-	before, done := w.leaving, make(chan struct{})
-	w.leaving = done
+// tell hands an order to the watchdog's memory, after those before it, and wakes the watchdog. So no disk can hold it up.
+func (w *handle) tell(order *wire.ToAgent) {
+	w.inTurn(&w.telling, func() bool {
+		w.reading.Lock()
+		report := w.heard
+		w.reading.Unlock()
+		if report == nil {
+			report = w.read()
+		}
+		if handIn(report, order) != nil {
+			return false
+		}
+		nudge(w.asked)
+		return true
+	})
+}
+
+// leave writes a roster in a file too, for the processes that lack that memory. Later orders wait for this only briefly.
+func (w *handle) leave(name string, roster *wire.Roster) {
+	w.inTurn(&w.leaving, func() bool { return w.folder.write(name, roster, false) == nil })
+	written := w.leaving
+	w.inTurn(&w.telling, func() bool {
+		select {
+		case <-written:
+		case <-time.After(longestNap):
+		}
+		return true
+	})
+	w.tell(&wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})
+}
+
+// inTurn repeats a try, once the last in a line is over, until it succeeds or the watchdog is gone.
+func (w *handle) inTurn(last *chan struct{}, try func() bool) {
+	before, done := *last, make(chan struct{})
+	*last = done
 	go func() {
 		defer close(done)
 		if before != nil {
 			<-before
 		}
-		for w.folder.write(name, m, false) != nil && (name == swapFile || handIn(w.read(), order) != nil) {
+		for !try() {
 			select {
 			case <-w.ended:
 				return
 			case <-time.After(killRetry):
 			}
 		}
-		nudge(w.asked)
 	}()
 }
 

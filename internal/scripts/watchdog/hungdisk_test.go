@@ -1,20 +1,18 @@
 package watchdog
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
 // hangDisk makes every write in the share's folder wait until the test ends, by putting pipes where its drafts would go.
 func (r *rig) hangDisk() {
-	for _, name := range []string{reportFile, receiptFile, signalsFile} {
+	for _, name := range []string{reportFile, receiptFile, placesFile} {
 		draft := r.scripts.handles[r.order.Share].folder.path(name + ".new")
 		r.eventually("no draft is being written", func() bool { return syscall.Mkfifo(draft, 0o600) == nil })
 		r.Cleanup(func() {
@@ -52,18 +50,30 @@ func TestAHungDiskHoldsUpNeitherTheNewsOfAnEndNorItsReceipt(t *testing.T) {
 	})
 }
 
-func TestKnownAHungDiskHoldsUpASignal(t *testing.T) {
-	r := newRig(t, "trap 'echo >signalled' USR1; echo $$ >pids; while :; do sleep 0.02; done")
+func TestAHungDiskHoldsUpNoCueLimitOrSignal(t *testing.T) {
+	r := newRig(t, "trap 'exit 0' USR1; echo $$ >pids; while :; do sleep 0.02; done")
+	r.order.Task.Waits = true
 	r.scripts.Start(r.order)
-	r.pids(1)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	r.Cleanup(func() { r.scripts.Forget(r.order.Share) })
 	r.hangDisk()
+	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Places: []*wire.Place{{}}})
+	r.scripts.Cue(&wire.CueShare{Share: r.order.Share, Begin: true})
+	r.pids(1)
+	r.scripts.Prolong(&wire.ProlongShare{Share: r.order.Share, Limit: 2 * r.order.Task.Limit})
+	r.await(func(s *wire.ShareState) bool { return s.Limit > r.order.Task.Limit })
 	r.signal(nil, toScript(syscall.SIGUSR1))
-	wrong := errors.New("the script has not had it")
-	for deadline := time.Now().Add(3 * time.Second); wrong != nil && time.Now().Before(deadline); time.Sleep(killRetry) {
-		if r.file("signalled") != "" {
-			wrong = nil
-		}
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+}
+
+func TestAShareWhoseRecordCannotBeMadeEndsAndBlamesItsMachine(t *testing.T) {
+	r := newRig(t, "true")
+	r.order.Window.Closes = int64(Now())
+	r.scripts.Occupied = func() error {
+		<-t.Context().Done() // It stands for the first call that the disk holds up.
+		return t.Context().Err()
 	}
-	knownbug.Expect(t, "T76-6: a hung disk holds up signals", wrong)
+	if end := r.run(wire.Outcome_OUTCOME_NOT_STARTED); end.Unfit == "" || end.CostsTry {
+		t.Errorf("it ended as %v", end)
+	}
 }

@@ -1,10 +1,7 @@
 package watchdog
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,15 +25,15 @@ type layout struct {
 	*wire.Layout
 	// slots has a number for each of the roster's nodes, which that node keeps in every later layout.
 	slots []int32
-	// stamp tells apart the states of the files that it was read from.
-	stamp string
+	// stamp tells apart the agent's words that it was made from.
+	stamp int
 }
 
 // layout returns the latest, once all of the script's nodes are ready.
 func (a *allocator) layout() *layout {
 	a.reading.Lock()
 	defer a.reading.Unlock()
-	if stamp := stampOf(a.folder, a.memory); a.latest == nil || stamp != a.latest.stamp {
+	if stamp := stampOf(a.memory); a.latest == nil || stamp != a.latest.stamp {
 		a.latest = &layout{Layout: a.awaitLayout(), stamp: stamp}
 		for _, name := range jobenv.NodeNames(a.latest.Roster.GetNodes()) {
 			if _, known := a.slots[name]; !known {
@@ -49,18 +46,9 @@ func (a *allocator) layout() *layout {
 }
 
 // stampOf changes with the roster and the places.
-func stampOf(f folder, m *memory) (stamp string) {
-	describe := func(file os.FileInfo, err error) {
-		if err == nil {
-			stamp += fmt.Sprintln(file.Name(), file.Sys().(*syscall.Stat_t).Ino, file.Size(), file.ModTime())
-		}
-	}
-	describe(os.Stat(f.path(rosterFile)))
-	describe(os.Stat(f.path(placesFile)))
-	if inbox, err := m.inbox.Stat(); err == nil {
-		stamp += fmt.Sprint(inbox.Size())
-	}
-	return stamp
+func stampOf(m *memory) int {
+	m.orders()
+	return int(m.rostersRead.Load())
 }
 
 func (a *allocator) awaitLayout() *wire.Layout {
@@ -110,17 +98,12 @@ func findRoster(f folder, m *memory) (latest *wire.Roster) {
 	return latest
 }
 
-// rostersIn returns the one in a file, and all that the agent could not save.
+// rostersIn returns the one in a file, and then all that the agent has handed in.
 func rostersIn(f folder, name string, m *memory) (all []*wire.Roster) {
 	if roster := (&wire.Roster{}); f.read(name, roster) == nil {
 		all = append(all, roster)
 	}
-	for _, order := range m.orders() {
-		if roster := order.GetRoster(); roster != nil {
-			all = append(all, roster)
-		}
-	}
-	return all
+	return append(all, m.rosters()...)
 }
 
 // watch sends each layout after one, until the caller has gone.

@@ -81,7 +81,7 @@ func Main(args []string) error {
 		folder: f, memory: m, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
 		recorder: &recorder{folder: f, memory: m, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
 	}
-	w.rules, w.signaller = watch.New(w, spec.Order), newSignaller(f, m, &w.tree, spec.Order.Task)
+	w.rules, w.signaller = watch.New(w, spec.Order), newSignaller(m, &w.tree, spec.Order.Task)
 	if err := w.prepare(spec); err != nil {
 		return err
 	}

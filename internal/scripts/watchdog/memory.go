@@ -1,7 +1,6 @@
 package watchdog
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
@@ -10,6 +9,8 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,13 @@ type memory struct {
 	// latest is replaced whole with each report, and the agent adds orders to inbox.
 	latest, inbox *os.File
 	vitals        vitals
+
+	// The lock guards the orders in so many of the inbox's bytes.
+	reading sync.Mutex
+	read    int64
+	handed  []*wire.ToAgent
+	// rostersRead counts the outdated too.
+	rostersRead atomic.Int64
 }
 
 func inMemory() (*os.File, error) {
@@ -93,11 +101,39 @@ func (m *memory) show(report *rows.WatchdogReport) {
 	}
 }
 
-// orders returns those that the agent could not leave in the folder.
-func (m *memory) orders() (all []*wire.ToAgent) {
-	in := bufio.NewReader(io.NewSectionReader(m.inbox, 0, math.MaxInt64))
-	for order := (&wire.ToAgent{}); (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, order) == nil; order = (&wire.ToAgent{}) {
-		all = append(all, order)
+// orders returns those that the agent has handed in, but for the outdated. The caller must not change them.
+func (m *memory) orders() []*wire.ToAgent {
+	m.reading.Lock()
+	defer m.reading.Unlock()
+	more, _ := io.ReadAll(io.NewSectionReader(m.inbox, m.read, math.MaxInt64-m.read)) // It fails only if there is no inbox.
+	for from, in := m.read, bytes.NewReader(more); ; {
+		order := &wire.ToAgent{}
+		if (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, order) != nil {
+			return m.handed
+		}
+		m.handed = append(slices.DeleteFunc(slices.Clone(m.handed), func(old *wire.ToAgent) bool { return outdates(order, old) }), order)
+		if m.read = from + int64(len(more)-in.Len()); order.GetRoster() != nil {
+			m.rostersRead.Add(1)
+		}
+		_ = unix.Fallocate(int(m.inbox.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, m.read) // That only frees memory.
+	}
+}
+
+// outdates reports whether an order says all that an earlier one does.
+func outdates(order, old *wire.ToAgent) bool {
+	if signals := old.GetSignal().GetSignals(); signals != nil {
+		return order.GetSignal().GetSignals().GetCount() >= signals.Count
+	}
+	roster, was := order.GetRoster(), old.GetRoster()
+	return was != nil && was.Places == nil && len(roster.GetEndpoints()) > 0 && roster.Version >= was.Version
+}
+
+// rosters returns copies of those among them.
+func (m *memory) rosters() (all []*wire.Roster) {
+	for _, order := range m.orders() {
+		if roster := order.GetRoster(); roster != nil {
+			all = append(all, proto.CloneOf(roster))
+		}
 	}
 	return all
 }

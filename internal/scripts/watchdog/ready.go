@@ -90,7 +90,7 @@ func probe(f folder, spec *rows.WatchdogSpec) error {
 	takeTag(spec)
 	_, _ = os.Stdin.Read([]byte{0}) // If the input has ended, the first try is the last.
 	if spec.Order.Task.Waits {
-		spec.Order.Setting.Meeting = presentMeeting(spec.Order, f, &memory{})
+		spec.Order.Setting.Meeting = presentMeeting(spec.Order, rostersIn(f, placesFile, &memory{}))
 	}
 	if err := enterGroup(spec); err != nil {
 		return err

@@ -246,7 +246,7 @@ func (s *Scripts) Kill(order *wire.KillShare) {
 	w := s.handles[order.Share]
 	w.ask(watch.Request{Kill: order.Outcome, AtOnce: order.AtOnce})
 	if !order.Deferred && w.spec.Order.Task.GetStopOrder() > 0 {
-		w.leave(unneededFile, order, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
+		w.tell(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 	}
 	if order.Outcome != wire.Outcome_OUTCOME_COMPLETED {
 		w.givenUp.Store(true)
@@ -261,12 +261,12 @@ func (s *Scripts) Introduce(roster *wire.Roster) {
 	} else if len(roster.Endpoints) == 0 {
 		name = swapFile
 	}
-	s.handles[roster.Share].leave(name, roster, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})
+	s.handles[roster.Share].leave(name, roster)
 }
 
 // Signal leaves users' signals for the script's watchdog.
 func (s *Scripts) Signal(order *wire.SignalShare) {
-	s.handles[order.Share].leave(signalsFile, order.Signals, &wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
+	s.handles[order.Share].tell(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
 }
 
 // Forget removes the record of a script that has ended.

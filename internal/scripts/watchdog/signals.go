@@ -30,9 +30,8 @@ const (
 )
 
 // A signaller gives a script the signals that its owner has asked for, in order and once each.
-// It has a goroutine of its own, since reading a file or a stuck process must not delay a kill.
+// It has a goroutine of its own, since a stuck process must not delay a kill.
 type signaller struct {
-	folder   folder
 	memory   *memory
 	tree     *tree
 	scripted bool
@@ -41,9 +40,9 @@ type signaller struct {
 	warnings chan *tuttiv1.Signal
 }
 
-func newSignaller(f folder, m *memory, t *tree, task *wire.Task) *signaller {
+func newSignaller(m *memory, t *tree, task *wire.Task) *signaller {
 	return &signaller{
-		folder: f, memory: m, tree: t, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
+		memory: m, tree: t, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
 	}
 }
 
@@ -94,7 +93,6 @@ func SignalGap(waiting int) time.Duration {
 // sent returns the longest list that the agent has left.
 func (s *signaller) sent() *wire.Signals {
 	sent := &wire.Signals{}
-	_ = s.folder.read(signalsFile, sent) // There may be none yet.
 	for _, order := range s.memory.orders() {
 		if more := order.GetSignal().GetSignals(); more.GetCount() > sent.Count {
 			sent = more
