@@ -44,6 +44,7 @@ type hold struct {
 	test       rankTest
 	staysUntil core.Time
 	lookout    lookout
+	matches    [2]match
 	// refused has Slurm's last reason for not making each.
 	refused map[uint32]error
 	// lease and signals are not saved, since the parent repeats them in each session.
@@ -119,13 +120,24 @@ func (h *hold) reservations() []*reservation {
 // stands reports whether Slurm has a reservation of the hold's. A hold that was dropped before its
 // commit leaves no row, so one with its label may still be there for other nodes or another time.
 func (h *hold) stands(r *reservation) bool {
-	found := h.view.reservations[h.label(r)]
-	if found == nil || h.row.Phase != placed {
-		return found != nil
+	// Every look at any part asks this of every hold, so the answer is kept until the next scan.
+	m := &h.matches[r.Number%2]
+	if m.viewed != h.viewed || m.of != r {
+		found := h.view.reservations[h.label(r)]
+		if *m = (match{viewed: h.viewed, of: r, named: found != nil}); m.named {
+			nodes, _ := h.view.find(r.Nodes...)
+			slices.Sort(nodes)
+			m.same = found.Until == core.Time(r.Until) && slices.Equal(nodes, slices.Sorted(slices.Values(found.Nodes)))
+		}
 	}
-	nodes, _ := h.view.find(r.Nodes...)
-	slices.Sort(nodes)
-	return found.Until == core.Time(r.Until) && slices.Equal(nodes, slices.Sorted(slices.Values(found.Nodes)))
+	return m.same || m.named && h.row.Phase != placed
+}
+
+// A match says whether one view has a reservation's label, and whether that is for the same nodes and time.
+type match struct {
+	viewed      uint64
+	of          *reservation
+	named, same bool
 }
 
 // mayMove reports whether the start could be changed now.

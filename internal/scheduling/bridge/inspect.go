@@ -35,7 +35,6 @@ func (b *book) inspect(h *hold) {
 	if h.queued() {
 		return
 	}
-	b.lookOut(h)
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) || b.isOvertaken(h) {
 			b.noteReservation(h, h.refused[r.Number])

@@ -254,6 +254,9 @@ func (l *line) survey(pt *part) {
 // review nudges for a part if the parent could do something for it.
 func (l *line) review(pt *part) {
 	h := l.book.standing[pt.spec.Job]
+	if h != nil {
+		l.book.lookOut(h)
+	}
 	if h != nil && (pt.told || !h.mayMove()) {
 		return
 	}

@@ -19,10 +19,10 @@ type lookout struct {
 	told    bool
 }
 
-// lookOut takes a new scan.
+// lookOut is part of each review.
 func (b *book) lookOut(h *hold) {
 	c, now, spec := cmp.Or(h.row.Tentative, h.row.Committed), b.env.Now(), h.row.Part
-	if h.row.Phase != placed || spec.FixedStart || c == nil || now > core.Time(c.Placed).Add(b.view.Cycle+passTime) {
+	if h.row.Phase != placed || spec.FixedStart || c == nil || !b.fresh() || now > core.Time(c.Placed).Add(b.view.Cycle+passTime) {
 		return
 	}
 	l := &h.lookout
