@@ -124,7 +124,7 @@ func (f *forwarder) openSession(ctx context.Context) (*yamux.Session, error) {
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	link.Send(&wire.Errand{Body: &wire.Errand_Forward{Forward: true}, Launch: f.launch})
-	return yamux.Client(resumed{conn, link.Rest()}, sessionConfig(), nil)
+	return yamux.Client(newBatched(resumed{conn, link.Rest()}), sessionConfig(), nil)
 }
 
 // sessionConfig has no timeouts, since the connection below waits out a cut.

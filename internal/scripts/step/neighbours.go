@@ -48,7 +48,7 @@ func refusal(err error) *wire.Reception {
 
 // Forward is the other end of a forwarder. It returns once the caller has gone, or ctx has ended and so have all the calls.
 func (n *Neighbours) Forward(ctx context.Context, conn net.Conn, link *Link, launch *wire.Launch) {
-	session, err := yamux.Server(resumed{conn, link.Rest()}, sessionConfig(), nil)
+	session, err := yamux.Server(newBatched(resumed{conn, link.Rest()}), sessionConfig(), nil)
 	if err != nil {
 		return
 	}
