@@ -24,13 +24,13 @@ func (r *rig) awaitSpare() (spare int) {
 
 func TestAFirstStepHasTheSupervisorThatWaitsUnlessThatHasGone(t *testing.T) {
 	t.Parallel()
-	for name, killed := range map[string]bool{"waits": false, "killed": true} {
+	for name, signal := range map[string]syscall.Signal{"waits": 0, "killed": syscall.SIGKILL, "terminated": syscall.SIGTERM} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "")
 			endpoint := r.standBy()
-			spare := r.awaitSpare()
+			spare, killed := r.awaitSpare(), signal != 0
 			if killed {
-				r.send(syscall.SIGKILL, spare)
+				r.send(signal, spare)
 				r.eventually("it has gone", func() bool { return !r.alive(spare) })
 			}
 			link := r.launch(endpoint, "/bin/sh", "-c", "echo $PPID >pids")

@@ -60,7 +60,6 @@ type exit struct {
 
 // tend runs the step that standard input describes, and reports on standard output. Complete fills in what the caller could not know.
 func tend(grace time.Duration, complete func(*wire.Launch)) error {
-	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &supervisor{grace: grace, link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
@@ -73,6 +72,8 @@ func tend(grace time.Duration, complete func(*wire.Launch)) error {
 		}
 		proto.Merge(launch, order.GetLaunch())
 	}
+	// Until now a SIGTERM ends it, since one that it kept would stop a step that came much later.
+	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	_ = os.WriteFile("/proc/self/comm", []byte(launchedName), 0) // Its tasks show that too.
 	complete(launch)
 	told := time.Duration(launch.Grace)
