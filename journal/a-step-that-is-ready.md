@@ -24,12 +24,17 @@ They are good to about a third, since the host took 15 to 20% of the cores.
 
 The last was a surprise. We had taken the survey to be over by T, and it was. But any news for the script changed the layout's stamp, and so began another, and the other pieces' places come just as the script starts.
 
+We first left a session's small writes as they were, since they took only 4 ms for 66 nodes on loopback. On separate machines they kept the script's machine over half busy, so they now go together.
+
 The promise that no task starts until every node has been reached still holds: the tasks themselves go in a second, short message.
 
 ## What it costs
 
 Each node of a job other than the script's has an idle supervisor until the first step, even if the job never has one. That is a start of the program, and about 5 MB.
 A forwarder keeps about the root of the job's nodes in connections, for two minutes at most. A watchdog must not take that supervisor for a step when it asks whether tasks were lost, so a supervisor renames itself once it has its tasks.
+
+A model tester found two more costs. A SIGTERM to the waiting supervisor was kept, and stopped the step that came later. It now catches that signal only once it has tasks, which `TestAFirstStepHasTheSupervisorThatWaits…` shows.
+And the new `srun` fails on a node whose agent is 69cfa40e (T80-2). That program was never released, and those that were have another format, so we added no code for it.
 
 ## What we did not build
 
@@ -38,5 +43,4 @@ A forwarder keeps about the root of the job's nodes in connections, for two minu
 | Another spare after each step | It would be started just as most jobs end, and slow that. |
 | The script's watchdog keeps the connections to the forwarders too, and `srun` borrows them | It would save two round trips and the handshakes. But every byte of a step's first second would pass through the process that must enforce its limit. |
 | A third level of forwarders | At 6,000 nodes two levels have 77 calls each. |
-| Gathering a session's small writes into one | The profile has 4 ms of them for 66 nodes, spread over the caller's threads. |
 | A key exchange without ML-KEM | It is a third of a handshake, and would weaken it. |

@@ -110,3 +110,58 @@ and finished 2,681 to 3,039 workflows a second against 2,358 to 2,990. Its `srun
 On one machine the start is bound by CPU, and on separate ones it was bound by three waits for the slowest node. With [the launch](a-step-that-is-ready.md) ready before T, what is left there, from a promised T and from
 a submission? And how does it grow with the nodes, from 18 to 576, and to 2,304 with four agents to a core? One machine cannot tell, since its time grows with the nodes whatever we do.
 The smallest cluster that answers this is the same as before: a core for each of 576 nodes, and four machines for the schedulers and the client.
+
+## On separate machines
+
+The machines were as in the first run, 1.1 to 2.3 ms apart, but those of the schedulers had eight cores. Two sites ran side by side, each with Harrowgate's queue and five more workflows a second, and took turns two runs at a time.
+Each cell is the median of eight runs, in ms: half of the nodes, 90%, and the last.
+
+| phase | from a promised T, 2c5ccf3a | 60f1913b | from the submission, 2c5ccf3a | 60f1913b |
+| --- | --- | --- | --- | --- |
+| T | 0 | 0 | 50 | 50 |
+| a node's watchdog starts | before T | before T | 223, 236, 282 | 166, 181, 219 |
+| its listener starts | 0, 5, 22 | before T | 241, 257, 397 | 180, 200, 353 |
+| the script starts | 19 | 8 | 248 | 196 |
+| a node's supervisor starts | 426, 446, 679 | before T | 707, 744, 915 | 197, 221 |
+| `srun` has every address, and starts its own | | 41 | | 492 |
+| **its rank runs** | 574, 591, **758** | 130, 138, **193** | 920, 935, **1,013** | 761, 770, **1,001** |
+| the last rank, in the best and the worst run | 502 and 1,046 | 123 and 512 | 846 and 1,983 | 608 and 1,170 |
+| `sbatch --wait` has returned | 1,433 | 728 | 1,645 | 1,348 |
+| the limit, as counted above | 20 | 20 | 35 | 35 |
+
+| until 90% of the ranks run | promised, before | after | at once, before | after |
+| --- | --- | --- | --- | --- |
+| machines with ranks: computing | 17% | 16% | 15% | 14% |
+| kept by the host | 3% | 4% | 2% | 3% |
+| kB sent by each, counted twice | 640 | 130 | 690 | 480 |
+| the script's machine, in the first three runs: ms of CPU | 1,010 to 1,140 | 290 to 390 | 1,080 to 1,350 | 640 to 920 |
+| MB that it sent | 15 | 2 | 15 | 3 to 5 |
+
+Disks took under 1%, and the rest was idle. **With T promised, the start is four times as fast. A start at once is no faster at its last rank,** and a sixth faster at its median.
+
+**The last were last because their hosts stopped them,** as before. In the new program's 16 runs, the machine with the last rank had lost 19 to 85% of its time to its host. The same five machines were nearly always last.
+
+| nodes | 18 | 72 | 288 | 576 | 2,304, at four to a core |
+| --- | --- | --- | --- | --- | --- |
+| ms from a promised T to the last rank | 100 | 96 | 157 | 193 | 442 |
+| from the submission | 252 | 474 | 521 | 1,001 | 2,366 |
+
+The smaller sizes are medians of three runs. From a promised T, 32 times the nodes take twice the time. A start at once grows faster than the logarithm.
+
+## What stands in the way now
+
+- **From a promised T, 33 ms pass before `srun` calls anyone.** They are the starts of the shell, of the tool's own marker and of `srun`, and four round trips to the other het group.
+- **Then 90 ms go on reaching every node and telling it to go.** The script's machine was 51 to 60% busy, much of it in the tunnel that carries each packet. We have since gathered a forwarder's small writes.
+  The rest is one wait for the slowest node, which the promise that no task starts before all are reached demands.
+- **For a start at once, the order reaches a watchdog 115 ms after T,** and 55 ms even for 18 nodes of an idle site. Every node must first rehearse and answer, and the parent must then save its go.
+- **The addresses reach `srun` 140 ms after the slowest listener has started,** by way of its agent and the cluster's leader.
+- **The survey then runs beside the step,** and no connection has been kept yet. That part takes 270 ms, against 90 when the survey is over. Putting it off would let a cut be blamed on the job, so we did not.
+
+## Our own mistakes
+
+All ten leaders of both sites were on one machine, whose host took 15% of it and whose load was 17. So the schedulers were slower than one site's would be, for both programs alike.
+
+We then ran a third site with no queue, moved its leaders, and drained the nine slowest machines, to see the start without a tail. It showed nothing of the kind. Other machines were stopped by then,
+and a job of 576 nodes was packed 15 to a machine. That took 275 ms from a promised T, and 885 at once. Jobs of 18 and 72 nodes took 110 and 165 ms, and 269 and 467. One of 2,130 took 688 and 1,969.
+
+The cluster was held for 17 minutes, and cost 169 core-hours.
