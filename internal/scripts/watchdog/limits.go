@@ -30,7 +30,7 @@ func shareLimits(launch *wire.Launch) (wrap func(*exec.Cmd), stop func()) {
 		if limit, given := theirs[resource]; given && limit < least {
 			text, _ := json.Marshal(theirs) // It has only numbers.
 			return func(cmd *exec.Cmd) {
-				self := step.Self(slices.Concat([]string{"watchdog", "--", limitWord, string(text), cmd.Path}, cmd.Args)...)
+				self := step.Self(slices.Concat([]string{"watchdog", limitWord, string(text), cmd.Path}, cmd.Args)...)
 				cmd.Path, cmd.Args = self.Path, self.Args
 			}, func() {}
 		}
