@@ -59,11 +59,23 @@ func (l *line) look(spec *wire.Part) outlook {
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), l.view.testedBy(h.row.Committed.Reservation)))
 		stay.steps[0] = step{stay.start, ownRoom}
 	case l.env.Now() >= h.staysUntil && l.book.withinLimitsNow(spec) == nil:
-		if o := l.lookAtRank(spec); o.turn && (l.inLull() || !l.canAwaitLull(o.start.Add(-l.view.lead(spec)))) {
-			return o
+		o, far := l.lookAtRank(spec), core.Never
+		if !l.inLull() {
+			far = l.farOff().Add(l.view.lead(spec))
+		}
+		if o.turn && o.start <= far {
+			return o.until(far, stay.steps[0])
 		}
 	}
 	return stay
+}
+
+// until leaves out the room between some time and a later step.
+func (o outlook) until(last core.Time, stay step) outlook {
+	if last < stay.from-1 {
+		o.steps = append(slices.DeleteFunc(o.steps, func(s step) bool { return s.from > last }), step{last + 1, 0}, stay)
+	}
+	return o
 }
 
 // lookFromLine is look for a part that has no hold.

@@ -68,8 +68,10 @@ func (v *view) betweenLulls() time.Duration { return 2 * (v.Cycle + passTime) }
 
 // canAwaitLull reports whether a reservation that begins at some time need not be made before the next lull.
 func (s *shared) canAwaitLull(from core.Time) bool {
-	return s.large() && from > s.env.Now().Add(2*s.view.betweenLulls())
+	return s.large() && from > s.farOff()
 }
+
+func (s *shared) farOff() core.Time { return s.env.Now().Add(2 * s.view.betweenLulls()) }
 
 // noteLull follows a scan. One in the middle of a pass shows fewer plans than there were.
 func (c *clerk) noteLull() {

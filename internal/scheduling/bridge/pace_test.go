@@ -39,3 +39,21 @@ func TestOneScanFollowsAllTheChangesOfALull(t *testing.T) {
 		t.Errorf("%d reservations were made, with %d scans", len(r.slurm.state.Reservations), r.scans-scans)
 	}
 }
+
+func TestBetweenLullsOnlyNearMovesAreOffered(t *testing.T) {
+	t.Parallel()
+	r, part := deepRig(t), partOf(1000, 1)
+	r.say(&wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: part}}})
+	r.until(30)
+	r.commit(part, 1575)
+	r.until(200)
+	r.slurm.job(1).State = Over
+	for r.until(225); r.inLull(); {
+		r.until(r.env.Time.Sub(zero).Seconds() + 1)
+	}
+	// A partner may be free only later, and this cluster would then have to change a far-off reservation at once.
+	q := r.quote(part)
+	if len(q.From) != 3 || q.Room[0] == 0 || q.Room[1] != 0 || q.From[1] > int64(at(600)) || q.From[2] != int64(at(1575)) {
+		t.Errorf("its quote is %v", q)
+	}
+}
