@@ -23,21 +23,23 @@ func (m *looker) FindReceipt(*wire.Receipt) *wire.Receipt {
 func TestAPieceRunsAgainOnlyIfALookHasRuledItsReceiptOut(t *testing.T) {
 	t.Parallel()
 	const failed, none, noFolder = wire.Finding_FINDING_UNSPECIFIED, wire.Finding_FINDING_NONE, wire.Finding_FINDING_NO_FOLDER
+	shared := &tuttiv1.FileIdentity{Shared: true}
 	for story, test := range map[string]struct {
 		findings []wire.Finding
-		shared   bool
+		folder   *tuttiv1.FileIdentity
 		want     jobspec.Fate
 	}{
-		"the folder has none":             {[]wire.Finding{none}, true, jobspec.RunsAgain},
-		"every look fails":                {[]wire.Finding{failed}, true, jobspec.InDoubt},
-		"the first looks fail":            {[]wire.Finding{failed, noFolder, none}, true, jobspec.RunsAgain},
-		"a shared folder is not mounted":  {[]wire.Finding{noFolder}, true, jobspec.InDoubt},
-		"the folder is on the node's own": {[]wire.Finding{noFolder}, false, jobspec.RunsAgain},
+		"the folder has none":                {[]wire.Finding{none}, shared, jobspec.RunsAgain},
+		"every look fails":                   {[]wire.Finding{failed}, shared, jobspec.InDoubt},
+		"the first looks fail":               {[]wire.Finding{failed, noFolder, none}, shared, jobspec.RunsAgain},
+		"a shared folder is not mounted":     {[]wire.Finding{noFolder}, shared, jobspec.InDoubt},
+		"the folder is on the node's own":    {[]wire.Finding{noFolder}, &tuttiv1.FileIdentity{}, jobspec.RunsAgain},
+		"the pilot never told of its folder": {[]wire.Finding{noFolder}, nil, jobspec.InDoubt},
 	} {
 		f := started(t)
 		f.UseMachine(&looker{findings: test.findings})
 		f.book.find(1000, 1).row.Tasks[0].Script = &tuttiv1.Script{Text: "true"}
-		f.call.Share.Folder = &tuttiv1.FileIdentity{Shared: test.shared}
+		f.call.Share.Folder = test.folder
 		f.pass(1)
 		f.loseFirstNode()
 		f.pass(120)
@@ -47,8 +49,8 @@ func TestAPieceRunsAgainOnlyIfALookHasRuledItsReceiptOut(t *testing.T) {
 				t.Errorf("if %s, the parent hears %v", story, end[0])
 			}
 		}
-		if f.piece().Fence != 0 {
-			t.Errorf("if %s, its fence stands: %v", story, f.piece())
+		if f.piece().Ended == 0 || f.piece().Fence != 0 {
+			t.Errorf("if %s, its fate is never known: %v", story, f.piece())
 		}
 	}
 }

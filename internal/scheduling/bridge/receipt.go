@@ -70,7 +70,7 @@ func (p *piece) weighLook(answer *wire.Receipt) {
 	switch finding := answer.GetFinding(); {
 	case answer.GetExit() != nil:
 		p.takeReceipt(&wire.PilotReceipt{Share: answer.Exit, Findings: &wire.Findings{Explained: true, ExitedWithZero: true}})
-	case finding == wire.Finding_FINDING_NONE, finding == wire.Finding_FINDING_NO_FOLDER && !p.row.Folder.GetShared():
+	case finding == wire.Finding_FINDING_NONE, finding == wire.Finding_FINDING_NO_FOLDER && p.row.Folder != nil && !p.row.Folder.Shared:
 	case p.look.tries+1 < mostLooks:
 		p.look.tries, p.look.next = p.look.tries+1, p.hold.env.Now().Add(lookPause)
 		return
