@@ -38,6 +38,9 @@ The switches are in the commits "Try ways to shorten a workflow's wait on Slurm"
 
 No design had a late start. The last three also scan at once on a pilot's first call. By itself that takes 0.4 s off the 9.8 s from a reservation's beginning to the scripts, and the points at the gate from 0.44 to 0.41.
 
+On seeds 301 to 396, which had no part in the choice, the mean fell from 73 s at the last release to 66 s, where the uncoupled mean is 70 s. That is a ratio of 1.04 and then 0.95. The points lost went from 1.2 to 1.09.
+On seeds 1 to 20 it fell only from 66 s to 64 s, and ordinary jobs' ratio rose from 1.01 to 1.06, where on the 96 it fell from 1.07 to 1.04.
+
 ## Why that one
 
 A hold on nodes that are free now needs no pass, so it can start at once. Dropping a test for any better start only begins another test.
