@@ -12,9 +12,11 @@ import (
 )
 
 func TestOnlyAnAdminReadsWhatAFailedPrologPrinted(t *testing.T) {
-	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"prolog": `[ "$SLURMD_NODENAME" != ash1 -a "$SLURM_JOB_NAME" != bad ] || { echo the-secret; exit 1; }`})
+	// It fails on whichever node the first job is given first, and on all for the second.
+	prolog := `if [ "$SLURM_JOB_NAME" = bad ] || mkdir ` + t.TempDir() + `/once 2> /dev/null; then echo the-secret; exit 1; fi`
+	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"prolog": prolog})
 	s.finish(s.submit(s.spec(1, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
-	s.awaitDrains("ash1: its prolog failed: the-secret (exit code 1)")
+	s.eventually("a drain with its words", func() bool { return strings.Contains(fmt.Sprint(s.drainsOfAsh()), "its prolog failed: the-secret (exit code 1)") })
 	bad := s.spec(1, time.Minute, "true")
 	bad.Name = "bad"
 	id := s.submit(bad).Id
