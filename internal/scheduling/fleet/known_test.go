@@ -23,3 +23,17 @@ func TestKnownAScriptThatCompletesUnheardAndLeavesNoReceiptRunsAgain(t *testing.
 	}
 	knownbug.Expect(t, "E1: a completion on a silent machine", wrong)
 }
+
+func TestKnownALimitDoesNotEndTheWaitWhenMostMachinesFallSilentAtOnce(t *testing.T) {
+	w := newWorld(t, newCluster(5, 1, 1))
+	plot{limit: 10 * time.Second}.begin(w, withActors(w)[:1])
+	w.pass(time.Second)
+	for _, h := range w.hosts[:3] {
+		w.cut(h)
+	}
+	var wrong error
+	if w.pass(5 * time.Minute); w.status(job1).Ended == 0 {
+		wrong = errors.New("it is still waited for, five minutes past its limit")
+	}
+	knownbug.Expect(t, "T77-3", wrong)
+}

@@ -123,6 +123,8 @@ func (f *Fleet) afterLooks(s *share, writeOff func(*share)) {
 		f.lookFirst(s, func() {
 			if givenUp == (s.row.GivenUp != 0) {
 				writeOff(s)
+			} else if s.agent.lost[s.row.Id] == s {
+				f.dropVanished(s)
 			}
 		})
 	}
@@ -138,8 +140,11 @@ func (f *Fleet) lookFirst(s *share, then func()) {
 	s.stalled = s.vouchedFor() // It must not be shown as running meanwhile.
 	wanted := func() bool { return s.agent.welcomedAt == session && s.agent.state == present && !s.sought }
 	f.beginSearch(s, wanted, func() {
-		s.sought = true
-		then()
+		if s.sought = s.search == nil; s.sought {
+			then()
+		} else if s.row.GivenUp == 0 { // Nobody can tell yet. The run ends, and the share is remembered until somebody can.
+			f.giveUp(s, 0, s.failure("the agent of "+f.hostList(s.row.Nodes)+" restarted"))
+		}
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 // Before a lost script's job runs again, there is a search for its receipt. It begins once the script has stopped, and has three results:
 //  1. A machine finds the receipt.
 //  2. There is none: a machine has read the script's folder, or that is on its machine's own disk, and all that can be asked lack it.
-//  3. Nobody can tell, for mostLookPatience. The job is then held. If the script's machine is silent, the search goes on.
+//  3. Nobody can tell, for mostLookPatience. The job is then held, and the search goes on.
 const (
 	// lookers are asked at first, and two more for each that lacks the folder, up to mostLookers.
 	lookers     = 5
@@ -21,6 +21,8 @@ const (
 	lookPatience     = 3 * time.Second
 	mostLookPatience = 30 * time.Second
 	mostLookGap      = 5 * time.Minute
+	// longestSearch ends one for a script whose own machine is back, and has nothing more to say.
+	longestSearch = time.Hour
 )
 
 // A search is not saved. A new leader begins it again.
@@ -120,6 +122,9 @@ func (f *Fleet) reviewSearch(s *share) {
 		f.noteReceiptUnknown(s.run, true)
 		q.then()
 		f.reviewSoon(s.run)
+	case waited >= longestSearch && s.lacked():
+		f.dropSearch(s)
+		q.then()
 	}
 }
 

@@ -172,3 +172,27 @@ func TestASearchAsksFewMachinesIfTheyHaveTheFolder(t *testing.T) {
 		t.Errorf("there were %d looks", looks)
 	}
 }
+
+func TestAJobThatIsHeldAfterARebootGoesOnOnceItsFolderCanBeRead(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]jobspec.Fate{"no receipt": jobspec.RunsAgain, "a receipt": jobspec.Stands, "too late": jobspec.InDoubt} {
+		t.Run(name, func(t *testing.T) {
+			other := &looker{}
+			w, script := withLookers(t, 2, plot{limit: 2 * time.Hour}, func(int, *actor) *looker { return other })
+			done := &wire.ShareState{Share: script.order.Share, Outcome: completed, Started: script.state.Started, Stopped: int64(script.now())}
+			if w.bootLooker(w.hosts[0], &looker{}); w.awaitFate() != jobspec.InDoubt {
+				t.Fatalf("it is %v", w.status(job1))
+			}
+			switch name {
+			case "too late":
+				w.pass(longestSearch + mostLookGap)
+			case "a receipt":
+				other.sees = &actor{state: done}
+			}
+			other.finding = wire.Finding_FINDING_NONE
+			if w.pass(time.Minute); w.fate() != want || w.status(job1).Unheard != "" {
+				t.Errorf("it is %v", w.status(job1))
+			}
+		})
+	}
+}
