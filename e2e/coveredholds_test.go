@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,4 +30,17 @@ func TestTheReleaseOfARevocationsHoldEndsNoOther(t *testing.T) {
 			t.Errorf("it should still be held: %v\n%s", stays, shown)
 		}
 	}
+}
+
+func TestAFullDiskDoesNotKeepARevocationFromTheReplicas(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "ann")
+	revoke := sh.command("revoke", "ann")
+	revoke.Path, revoke.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -f 0; exec "$@"`, "sh", revoke.Path}, revoke.Args[1:]...)
+	said, err := revoke.CombinedOutput()
+	if err == nil {
+		t.Error("it has succeeded, and saved nothing")
+	}
+	sh.shows(string(said), "Every replica has confirmed", "has not saved the revocation")
+	s.refusedEverywhere(filepath.Join(sh.home, "ann.pem"))
 }

@@ -119,8 +119,9 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 			return err
 		}
 	}
-	if err := dir.SaveRevoked(authority); err != nil {
-		return err
+	unsaved := dir.SaveRevoked(authority) // A full disk here must not keep the replicas from hearing.
+	if unsaved != nil {
+		unsaved = fmt.Errorf("this folder has not saved the revocation: %w\nRun `tutti revoke` without a name once that is mended", unsaved)
 	}
 	out := cmd.OutOrStdout()
 	for _, holder := range holders {
@@ -144,9 +145,9 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 		}
 	}
 	if unheard := errors.Join(failures...); unheard != nil {
-		return fmt.Errorf("these replicas have not confirmed, and may still accept what is revoked:\n%w\n"+
-			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", unheard)
+		return errors.Join(unsaved, fmt.Errorf("these replicas have not confirmed, and may still accept what is revoked:\n%w\n"+
+			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", unheard))
 	}
 	fmt.Fprintln(out, which, "has confirmed.")
-	return nil
+	return unsaved
 }

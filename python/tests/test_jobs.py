@@ -158,3 +158,10 @@ def test_another_sites_credential_is_refused(site: Site, tmp_path: Path) -> None
     other.credential.write_text(header + marker + other.credential.read_text().partition(marker)[2])
     with tutti.Client(other.credential) as stranger, pytest.raises(tutti.Refused, match="not valid"):
         stranger.get(1000)
+
+
+def test_a_key_or_an_id_that_would_be_misread_is_refused(client: tutti.Client) -> None:
+    with pytest.raises(TypeError, match="'0'"):
+        client.submit(Piece("ash", 1, "true"), limit=60, key=0)  # type: ignore[arg-type]
+    with pytest.raises(ValueError, match="17001_4"):
+        client.cancel("17001_4")  # type: ignore[arg-type]

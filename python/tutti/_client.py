@@ -64,6 +64,7 @@ class Client:
         One user's submissions with one `key` make one job, so a program that chooses its keys can be run again after a
         crash. `array` has indices such as "0-99". Other arguments are fields of the API's JobSpec, such as `account`.
         """
+        _check_key(key)
         spec: JSON = {
             "pieces": [piece.to_json() for piece in pieces],
             "limit": seconds(limit),
@@ -110,6 +111,7 @@ class Client:
         """Calls any method of the API that takes a job's id, and returns its JSON. A change takes effect once."""
         deadline, doubt = Deadline(self.timeout), None if method == "Get" else lambda: None
         if method in KEYED:
+            _check_key(fields.get("key"))
             fields["key"] = fields.get("key") or uuid.uuid4().hex
         try:
             return self._site.call(self._scheduler(_id(job), deadline), method, {"id": _id(job), **fields}, deadline, doubt)
@@ -205,7 +207,14 @@ class Client:
         raise Refused(f"there is no job {job}", "not_found")
 
 
+def _check_key(key: object) -> None:
+    if key is not None and not isinstance(key, str):  # A 0 would pass for no key, and make a second job.
+        raise TypeError(f"a key must be a string, such as {str(key)!r}")
+
+
 def _id(job: Job | int) -> int:
+    if not isinstance(job, Job) and "_" in str(job):  # Python reads "17001_4" as 170014.
+        raise ValueError(f"{job!r} is not a job's id: give the task's own")
     return job.id if isinstance(job, Job) else int(job)
 
 
