@@ -16,7 +16,9 @@ func TestOnlyAnAdminReadsWhatAFailedPrologPrinted(t *testing.T) {
 	prolog := `if [ "$SLURM_JOB_NAME" = bad ] || mkdir ` + t.TempDir() + `/once 2> /dev/null; then echo the-secret; exit 1; fi`
 	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"prolog": prolog})
 	s.finish(s.submit(s.spec(1, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
-	s.eventually("a drain with its words", func() bool { return strings.Contains(fmt.Sprint(s.drainsOfAsh()), "its prolog failed: the-secret (exit code 1)") })
+	s.eventually("a drain with its words", func() bool {
+		return strings.Contains(fmt.Sprint(s.drainsOfAsh()), "its prolog failed: the-secret (exit code 1)")
+	})
 	bad := s.spec(1, time.Minute, "true")
 	bad.Name = "bad"
 	id := s.submit(bad).Id
