@@ -193,9 +193,7 @@ type FleetRun struct {
 	// Places has the latest word of the job's pieces.
 	Places []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
 	// Prolonged says that the task's limit has grown since the start.
-	Prolonged bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
-	// Swaps counts the shares that were replaced after go, before they had started.
-	Swaps         uint32 `protobuf:"varint,9100,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	Prolonged     bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,13 +681,6 @@ func (x *FleetRun) GetProlonged() bool {
 		return x.Prolonged
 	}
 	return false
-}
-
-func (x *FleetRun) GetSwaps() uint32 {
-	if x != nil {
-		return x.Swaps
-	}
-	return 0
 }
 
 // FleetFarewell is the bill for the grace of a script that was last stopped to start again.
@@ -1888,7 +1879,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xfb\x10\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xe4\x10\n" +
 	"\bFleetRun\x12\x15\n" +
 	"\x05epoch\x18\xaa\v \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
@@ -1963,8 +1954,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bfarewell\x18\xe6\x01 \x01(\v2\x19.tutti.rows.FleetFarewellR\bfarewell\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
 	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x1d\n" +
-	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\x12\x15\n" +
-	"\x05swaps\x18\x8cG \x01(\rR\x05swapsJ\x06\b\xe4\x05\x10\xe5\x05J\x06\b\x92\x04\x10\x93\x04\"O\n" +
+	"\tprolonged\x18\x98\x02 \x01(\bR\tprolongedJ\x06\b\xe4\x05\x10\xe5\x05J\x06\b\x92\x04\x10\x93\x04\"O\n" +
 	"\rFleetFarewell\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x01R\x05grace\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x01R\x05nodes\x12\x12\n" +

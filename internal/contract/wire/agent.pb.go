@@ -1933,7 +1933,9 @@ type Setting struct {
 	// WithSlices says that those of the nodes which are named like slices are so.
 	WithSlices bool `protobuf:"varint,760,opt,name=with_slices,json=withSlices,proto3" json:"with_slices,omitempty"`
 	// Spent is how much of the run's limit had passed as the share joined it. Its task has the rest.
-	Spent         int64 `protobuf:"varint,220,opt,name=spent,proto3" json:"spent,omitempty"`
+	Spent int64 `protobuf:"varint,220,opt,name=spent,proto3" json:"spent,omitempty"`
+	// Swaps is as in the run's status.
+	Swaps         uint32 `protobuf:"varint,9100,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2062,6 +2064,13 @@ func (x *Setting) GetWithSlices() bool {
 func (x *Setting) GetSpent() int64 {
 	if x != nil {
 		return x.Spent
+	}
+	return 0
+}
+
+func (x *Setting) GetSwaps() uint32 {
+	if x != nil {
+		return x.Swaps
 	}
 	return 0
 }
@@ -2248,7 +2257,7 @@ type Roster struct {
 	Places []*Place `protobuf:"bytes,221,rep,name=places,proto3" json:"places,omitempty"`
 	// Version is that of the run's changes.
 	Version uint32 `protobuf:"varint,222,opt,name=version,proto3" json:"version,omitempty"`
-	// Swaps counts the shares that were replaced before the start. A roster with more outdates the endpoints of one with fewer.
+	// Swaps is as in the run's status. A roster with more outdates the endpoints of one with fewer.
 	Swaps         uint32 `protobuf:"varint,9100,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4400,7 +4409,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	" \x01(\v2\x16.tutti.wire.StartedKeyR\x03key\"1\n" +
 	"\tLastOrder\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\x89\x03\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xa0\x03\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -4416,7 +4425,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\x12 \n" +
 	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
 	"withSlices\x12\x15\n" +
-	"\x05spent\x18\xdc\x01 \x01(\x03R\x05spent\"\x97\x01\n" +
+	"\x05spent\x18\xdc\x01 \x01(\x03R\x05spent\x12\x15\n" +
+	"\x05swaps\x18\x8cG \x01(\rR\x05swaps\"\x97\x01\n" +
 	"\x06Slices\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x05R\anumbers\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\x05R\x03all\x12!\n" +

@@ -1082,7 +1082,9 @@ type RunStatus struct {
 	// Idle is how long pilots with no reservation have had the piece's nodes while they waited for its partners.
 	Idle int64 `protobuf:"varint,5600,opt,name=idle,proto3" json:"idle,omitempty"`
 	// SlowProfile says that its script missed the start for its owner's login profile.
-	SlowProfile   bool `protobuf:"varint,9100,opt,name=slow_profile,json=slowProfile,proto3" json:"slow_profile,omitempty"`
+	SlowProfile bool `protobuf:"varint,9100,opt,name=slow_profile,json=slowProfile,proto3" json:"slow_profile,omitempty"`
+	// Swaps counts the shares that were replaced before their start, and after their endpoints may have been given to the script's node.
+	Swaps         uint32 `protobuf:"varint,9101,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1497,13 @@ func (x *RunStatus) GetSlowProfile() bool {
 	return false
 }
 
+func (x *RunStatus) GetSwaps() uint32 {
+	if x != nil {
+		return x.Swaps
+	}
+	return 0
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1832,7 +1841,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\x12&\n" +
 	"\x0ffailed_in_doubt\x18\a \x01(\bR\rfailedInDoubt\x12\x12\n" +
-	"\x04late\x18\b \x01(\bR\x04late\"\x87\r\n" +
+	"\x04late\x18\b \x01(\bR\x04late\"\x9e\r\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1890,7 +1899,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12\x1a\n" +
 	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJob\x12\x13\n" +
 	"\x04idle\x18\xe0+ \x01(\x03R\x04idle\x12\"\n" +
-	"\fslow_profile\x18\x8cG \x01(\bR\vslowProfileB\x0f\n" +
+	"\fslow_profile\x18\x8cG \x01(\bR\vslowProfile\x12\x15\n" +
+	"\x05swaps\x18\x8dG \x01(\rR\x05swapsB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +

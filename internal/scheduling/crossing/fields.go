@@ -66,7 +66,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant barred_until:time`,
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers after_epilogs progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
-		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory slow_profile
+		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory slow_profile swaps
 		silence unheard fence:time basis exited_with_zero zero_at_down:stays wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job
 		failed_in_doubt whole_pieces:stays cut_from undelivered lasted:stays cpus:stays if_alive:stays changes idle:stays files:stays`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time waits_again waited_from:time waited_until:time restarted`,

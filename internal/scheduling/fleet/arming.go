@@ -167,6 +167,9 @@ func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.canReplace(s) {
 		return false
 	}
+	if !s.row.Lead && (s.endpoint != nil || end.Endpoint != nil) {
+		f.revise(r).Swaps++ // The script's roster is out of date, even if the same node is taken again.
+	}
 	f.replace(s)
 	f.reviewSoon(r)
 	return true
@@ -183,10 +186,6 @@ func (f *Fleet) replace(old *share) {
 	defer f.hide(r.row.Task.Exclude)()
 	for _, s := range f.place(r, f.byLot(old), old.agent.number, old.row.Lead) {
 		f.sendArm(s)
-	}
-	if r.Going {
-		r.row.Swaps++
-		f.save(r)
 	}
 	if !r.renamed {
 		r.renamed, f.renamed = true, append(f.renamed, r)

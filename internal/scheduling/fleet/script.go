@@ -33,7 +33,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	order.Task = proto.CloneOf(r.row.Task)
 	order.Task.Script, order.Task.Runtime = r.script, 0
 	setting := order.Setting
-	setting.Cluster, setting.Start, setting.Meeting = f.cluster.Name, r.row.Start, r.row.Meeting
+	setting.Cluster, setting.Start, setting.Meeting, setting.Swaps = f.cluster.Name, r.row.Start, r.row.Meeting, r.Status.Swaps
 	nodes := f.nodesIn(r)
 	setting.Nodes, setting.Cpus, setting.NodeGpus = r.Status.Nodes, f.cpus(nodes), f.unlikeGPUs(nodes)
 	setting.Gpus = int32(f.cluster.Classes[f.cluster.Nodes[s.row.Nodes[0]].Class].GPUs)
@@ -82,7 +82,7 @@ func (f *Fleet) sendRoster(r *Run) {
 	}
 	nodes := f.nodesIn(r)
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), NodeGpus: f.unlikeGPUs(nodes), Groups: groups}
-	roster.Missing, roster.Version, roster.Swaps = int32(len(r.row.Vacancies)), r.Status.Changes.GetVersion(), r.row.Swaps
+	roster.Missing, roster.Version, roster.Swaps = int32(len(r.row.Vacancies)), r.Status.Changes.GetVersion(), r.Status.Swaps
 	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.member() && s.endpoint == nil }) {
 		places := make([]int32, len(r.shares))
 		roster.Endpoints = append(make([]*wire.Endpoint, 0, len(r.shares)), &wire.Endpoint{})

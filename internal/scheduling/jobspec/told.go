@@ -24,10 +24,10 @@ func Told(order *wire.StartShare) uint64 {
 	if order.Lease == 0 || order.Task.GetScript() == nil {
 		return 0
 	}
-	return DigestOfNodes(order.Setting.GetNodes(), Groups(order))
+	return DigestOfNodes(order.Setting.GetNodes(), Groups(order)) + uint64(order.Setting.GetSwaps())
 }
 
-// DigestOfNodes is what Told returns for a piece with these nodes, among these groups.
+// DigestOfNodes is what Told returns for a piece with these nodes, among these groups, less its count of swaps.
 func DigestOfNodes(own string, groups []*wire.NodeList) uint64 {
 	h := fnv.New64a()
 	fmt.Fprintln(h, own)

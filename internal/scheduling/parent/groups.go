@@ -67,5 +67,5 @@ func (w *workflow) misinformed(runs []*wire.RunStatus) int {
 }
 
 func toldAmiss(run *wire.RunStatus, groups []*wire.NodeList) bool {
-	return run.GetTold() != 0 && run.Told != jobspec.DigestOfNodes(run.Nodes, groups)
+	return run.GetTold() != 0 && run.Told != jobspec.DigestOfNodes(run.Nodes, groups)+uint64(run.Swaps)
 }

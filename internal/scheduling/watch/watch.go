@@ -252,7 +252,7 @@ func (w *Watchdog) Launched(news *wire.ShareState) {
 	if w.missedWindow() {
 		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, w.now(), agent.TooLate)
 	}
-	w.state.Output, w.state.Error, w.state.Files, w.state.Endpoint = news.Output, news.Error, news.Files, news.Endpoint
+	w.state.Output, w.state.Error, w.state.Files, w.state.Endpoint = news.Output, news.Error, news.Files, cmp.Or(news.Endpoint, w.state.Endpoint)
 	w.state.Folder, w.state.SlowProfile = news.Folder, news.SlowProfile
 	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode, w.state.CostsTry = news.ExitCode, news.CostsTry && !w.settled()

@@ -73,12 +73,12 @@ func presentNodes(f folder, m *memory) *wire.Roster {
 	if roster := findRoster(f, m); roster != nil && roster.Version >= latest.Version {
 		latest = roster
 	}
-	return &wire.Roster{Nodes: latest.Nodes, Cpus: latest.Cpus, Groups: latest.Groups}
+	return &wire.Roster{Nodes: latest.Nodes, Cpus: latest.Cpus, Groups: latest.Groups, Swaps: latest.Swaps}
 }
 
 func takeNodes(order *wire.StartShare, nodes *wire.Roster) {
 	if nodes.Nodes != "" {
-		order.Setting.Nodes, order.Setting.Cpus = nodes.Nodes, nodes.Cpus
+		order.Setting.Nodes, order.Setting.Cpus, order.Setting.Swaps = nodes.Nodes, nodes.Cpus, nodes.Swaps
 	}
 	if nodes.Groups != nil {
 		order.Setting.Meeting.Groups = nodes.Groups
