@@ -80,3 +80,14 @@ func TestKnownAWorkflowThatRunsOnlyOnceIsLostToASlowProfile(t *testing.T) {
 	}
 	knownbug.Expect(t, "E91: a launch that fails after its rehearsal loses a no_requeue workflow", wrong)
 }
+
+func TestKnownASlowProfileCostsAPieceItsFirstStart(t *testing.T) {
+	s := newSiteWithBadNode(t, 1, withSlowProfile)
+	spec := s.spec(4, time.Minute, "echo >began", "until [ -s began ]; do sleep 0.1; done")
+	spec.Pieces[0].Script.Login = true
+	var wrong error
+	if job := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED); missesForProfile(job) > 0 {
+		wrong = fmt.Errorf("it began in attempt %d", job.Attempt)
+	}
+	knownbug.Expect(t, "Q17: a slow profile costs a piece its first start", wrong)
+}

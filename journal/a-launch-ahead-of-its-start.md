@@ -11,9 +11,10 @@
 | The launcher begins with the order, and waits at a gate that the watchdog's rules open (chosen) | One path for every start. For a start at once the gate is open already, and the simulator runs the same rules. |
 
 Before the gate come the account, the control group, the script's file, the folder, the profile, and the listener with its endpoint. The roster goes out once all nodes have given theirs, and the survey of routes follows it.
-After the gate come the output files, since a start that is called off must empty nothing, and the job's nodes, which may have been swapped. A listener answers only the survey until then.
+After the gate come the output files, since a start that is called off must empty nothing, and the job's nodes, which may have been swapped. A folder that is missing [counts only then](bugs/bug-T80-3-folder-needed-before-the-start.md). A listener answers only the survey until then.
 
 **A swap.** We first meant never to swap a share whose endpoint was out. A node that is shut down in those 2 s would then have cost the start. So rosters count the swaps, and one from before the latest is ignored.
+We took a change of names to show a script that had begun too soon for that, which [it does not](bugs/bug-T80-1-srun-dials-a-swapped-share.md) on the same node.
 
 ## What each change gains
 

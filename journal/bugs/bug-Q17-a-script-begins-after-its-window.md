@@ -10,4 +10,4 @@
 
 **Test.** Those in `watchdog/window_test.go`. A lease on the interpreter's file holds up `exec` and nothing before it.
 
-**What it costs, and what stays.** On Tutti's own nodes, a piece whose profile takes over 4 s never starts, and its workflow is held after five tries. It used to start late.
+**What it costs, and what stays.** On Tutti's own nodes, a piece whose profile took over 4 s then [never started](bug-Q17-a-slow-profile-never-starts.md).

@@ -3,9 +3,11 @@ package watchdog
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -66,4 +68,33 @@ func TestASwapOutdatesTheRosterThatCameAheadOfIt(t *testing.T) {
 	leave(rosterFile, "b[1-2]", 0, &wire.Endpoint{})
 	leave(swapFile, "b[1,3]", 1)
 	leave(rosterFile, "b[1,4]", 2, &wire.Endpoint{})
+}
+
+func TestAFolderNeedNotBeThereUntilTheStart(t *testing.T) {
+	r := newRig(t, "true")
+	r.promise(5 * time.Second)
+	r.order.Task.Script.Dir = filepath.Join(r.work, "late")
+	r.scripts.Start(r.order)
+	r.eventually("its launch is being made ready", func() bool {
+		return folder(r.scripts.handles[r.order.Share].spec.Scratch).has("script") || Now() > core.Time(r.order.Window.Opens)
+	})
+	time.Sleep(longestNap) // A launcher that would fail for it has then done so.
+	if err := os.Mkdir(r.order.Task.Script.Dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if Now() > core.Time(r.order.Window.Opens) {
+		t.Skip("this machine was too slow to make the folder before the start")
+	}
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+}
+
+func TestAProfileThatGivesNothingRunsOnceAndDiesFirst(t *testing.T) {
+	if !withProfile(t, "cat /proc/self/oom_score_adj >>runs; exit 1") {
+		return
+	}
+	r := newRig(t, "true")
+	r.order.Task.Script.Login, r.order.Task.Script.Output, r.order.Task.Sizes = true, "out", []int32{1, 1}
+	if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("runs") != "1000\n" || !strings.Contains(r.file("out"), "gave no environment") {
+		t.Errorf("its runs had the scores %q, and the output has %q", r.file("runs"), r.file("out"))
+	}
 }

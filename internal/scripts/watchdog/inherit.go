@@ -68,7 +68,7 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 			return startedError{err}
 		}
 	}
-	tellLogin(spec.Order)
+	tellLogin(spec.Order, owner)
 	resetSignals()
 	argv := slices.Concat(program, []string{file}, script.Args)
 	if err = cannotRun(program, jobenv.LimitsOf(script).Exec(argv[0], argv, env)); told {

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"bufio"
+	"os/user"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -22,14 +23,16 @@ const (
 	loginFile = "login"
 )
 
-// profileWasSlow is set in a process that has run such a one.
-var profileWasSlow bool
-
 // tellLogin is the launcher's part.
-func tellLogin(order *wire.StartShare) {
-	if profileWasSlow && jobspec.StagesIn(order) {
-		_, _ = protodelim.MarshalTo(launchersEnd(), &wire.Setting{LoginEnv: order.Setting.LoginEnv}) // Its watchdog may be gone.
+func tellLogin(order *wire.StartShare, owner *user.User) {
+	if ownLogin.took <= slowProfile || !jobspec.StagesIn(order) {
+		return
 	}
+	login := &wire.Setting{LoginEnv: [][]byte{[]byte(jobenv.OfOwner(owner)[0])}} // A profile that gave nothing is not run again either.
+	for _, entry := range ownLogin.profile.Env {
+		login.LoginEnv = append(login.LoginEnv, []byte(entry))
+	}
+	_, _ = protodelim.MarshalTo(launchersEnd(), login) // Its watchdog may be gone.
 }
 
 // hearLogin is the watchdog's. It returns by the launcher's exec, which closes the gate.

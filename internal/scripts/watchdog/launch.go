@@ -83,19 +83,21 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err := placeGuest(spec, owner, true); err != nil {
 		return err
 	}
-	file, dir, err := moveIn(spec, owner)
+	file, dir, err := saveScript(spec, owner)
 	if err != nil {
 		return err
 	}
-	if spec.Order.Task.Script.Login && startsAtExec(spec.Order) {
+	dieFirst()
+	// The folder need not be there until the start.
+	if enterFolder(dir) == nil && spec.Order.Task.Script.Login && startsAtExec(spec.Order) {
 		launcher.enter("running its owner's login profile")
-		loginOf(spec, owner) // What it gives is kept. If it fails it is run again, once the job has an output in which to say why.
+		loginOf(spec, owner)
 	}
 	if err := passGate(spec.Order); err != nil {
 		return err
 	}
 	signWitness()
-	if err := enterFolder(dir); err != nil { // It may have been made afresh meanwhile.
+	if err := enterFolder(dir); err != nil {
 		return err
 	}
 	if err := cmp.Or(tell(&wire.ShareState{Folder: jobenv.IdentifyPath(".")}), openStreams(spec.Order, dir, redirect)); err != nil {
@@ -105,12 +107,11 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
-	dieFirst()
 	return execScript(spec, owner, dir, program, file)
 }
 
-// moveIn saves the script in a file, and enters its working folder.
-func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err error) {
+// saveScript returns its file, and its working folder.
+func saveScript(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err error) {
 	script := spec.Order.Task.Script
 	file, dir = filepath.Join(spec.Scratch, "script"), cmp.Or(script.Dir, owner.HomeDir)
 	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
@@ -121,7 +122,7 @@ func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err er
 		return "", "", fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	syscall.Umask(jobenv.UmaskOf(script))
-	return file, dir, enterFolder(dir)
+	return file, dir, nil
 }
 
 func enterFolder(dir string) error {

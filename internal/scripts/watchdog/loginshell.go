@@ -43,7 +43,7 @@ func OwnProfile(mark string) *Profile {
 	return profile
 }
 
-// LoginEnvOf returns the variables that have been taken from the profile before the start, or nil.
+// LoginEnvOf returns the variables that a pilot or an agent has taken from the profile before the start, or nil.
 func LoginEnvOf(order *wire.StartShare) (env []string) {
 	for _, entry := range order.GetSetting().GetLoginEnv() {
 		env = append(env, string(entry))
@@ -51,24 +51,28 @@ func LoginEnvOf(order *wire.StartShare) (env []string) {
 	return env
 }
 
-// loginEnvironment returns the variables of the owner's login shell, and keeps them in the order. If
-// the shell fails, the script runs without them, as it would after a broken profile.
+// ownLogin is this process's one run of its owner's profile. It is zero before that.
+var ownLogin struct {
+	profile *Profile
+	err     error
+	took    time.Duration
+}
+
+// loginEnvironment returns the variables of the owner's login shell. If that fails, the
+// script runs without them, as it would after a broken profile.
 func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	if env := LoginEnvOf(spec.Order); env != nil {
 		return env
 	}
-	launcher.noteProfile()
-	began := Now()
-	profile, err := runProfile(spec, owner, "")
-	if err != nil {
-		warn(err)
+	if began := Now(); ownLogin.profile == nil {
+		launcher.noteProfile()
+		ownLogin.profile, ownLogin.err = runProfile(spec, owner, "")
+		ownLogin.took = Now().Sub(began)
 	}
-	spec.Order.Setting = cmp.Or(spec.Order.Setting, &wire.Setting{})
-	for _, entry := range profile.Env {
-		spec.Order.Setting.LoginEnv = append(spec.Order.Setting.LoginEnv, []byte(entry))
+	if ownLogin.err != nil {
+		warn(ownLogin.err) // Before its gate, a launcher has no output.
 	}
-	profileWasSlow = Now().Sub(began) > slowProfile
-	return profile.Env
+	return slices.Clone(ownLogin.profile.Env)
 }
 
 func runProfile(spec *rows.WatchdogSpec, owner *user.User, dir string) (*Profile, error) {

@@ -110,7 +110,10 @@ func tryPaths(spec *rows.WatchdogSpec, owner *user.User) (paths []string, last s
 	for _, s := range streamsOf(order, dir) {
 		paths = append(paths, s.path)
 	}
-	if _, _, err = moveIn(spec, owner); err != nil {
+	if _, _, err = saveScript(spec, owner); err == nil {
+		err = enterFolder(dir)
+	}
+	if err != nil {
 		return paths, dir, err
 	}
 	err = openStreams(order, dir, func(order *wire.StartShare, s stream) error {

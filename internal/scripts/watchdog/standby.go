@@ -47,9 +47,9 @@ func standBy(spec *rows.WatchdogSpec) error {
 	case err != nil:
 		endpoint = &wire.Endpoint{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	if err := tell(&wire.ShareState{Endpoint: endpoint, Misfired: err != nil || findFolder(order) != nil}); err != nil {
-		return err
-	}
+	// No step hears of a node that may be unfit before its start, and so before an inquiry.
+	sound := func() bool { return endpoint.Trouble == "" && findFolder(order) == nil }
+	told := sound() && tell(&wire.ShareState{Endpoint: endpoint}) == nil
 	var serving sync.WaitGroup
 	start := &start{done: make(chan struct{})}
 	if listener != nil {
@@ -65,6 +65,9 @@ func standBy(spec *rows.WatchdogSpec) error {
 	}
 	if start.env = []string{mark(spec)}; err == nil && order.Task.Script != nil {
 		start.env = environment(spec, owner, "/")
+	}
+	if err == nil && !told {
+		err = tell(&wire.ShareState{Endpoint: endpoint, Misfired: !sound()})
 	}
 	if err == nil {
 		err = begin(order)

@@ -254,11 +254,3 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	go w.signaller.run(w.child.Pid)
 	w.rules.Launched(news)
 }
-
-// listening takes the first word of a launcher that stands by. One that has misfired is told of only with its start, and so after an inquiry.
-func (w *watchdog) listening(news *wire.ShareState) {
-	if !news.Misfired {
-		w.rules.Listening(news.Endpoint)
-	}
-	w.watchRoutes(news.Endpoint)
-}

@@ -65,7 +65,10 @@ func (w *watchdog) hearLauncher(said *os.File) *wire.ShareState {
 	news := &wire.ShareState{}
 	err := readWords(said, func(word *wire.ShareState) {
 		if proto.Merge(news, word); word.Endpoint != nil {
-			w.events <- func() { w.listening(word) }
+			w.events <- func() {
+				w.rules.Listening(word.Endpoint)
+				w.watchRoutes(word.Endpoint)
+			}
 		}
 	})
 	switch closed := Now(); {
