@@ -94,8 +94,9 @@ func (w *handle) makeFolder() error {
 	case <-time.After(lastWordPatience):
 	}
 	go func() {
-		_ = <-made            // It may have made a part of it.
-		_ = w.folder.remove() // The next agent would take it for that of a script that may have begun.
+		if <-made == nil {
+			_ = w.folder.remove() // The next agent would take it for that of a script that may have begun.
+		}
 	}()
 	return errors.New("making its record took too long")
 }
