@@ -26,13 +26,6 @@ func (t *Timeline) StepEnd(class int32, at int64) int64 {
 	return end
 }
 
-// FirstBelow returns the first instant in [from, until) at which a class has under so many nodes free, or Never.
-func (t *Timeline) FirstBelow(class, nodes int32, from, until int64) int64 {
-	c, from := t.columns[class], max(from, t.start)
-	_, at := c.firstWithout(nodes, c.locate(from), until)
-	return max(at, from)
-}
-
 // Free returns each class's Lowest. It reuses out's memory.
 func (t *Timeline) Free(from, until int64, out []int32) []int32 {
 	out = t.counts(out)

@@ -242,11 +242,7 @@ func clipToFree(line *plan.Timeline, s Span) (spans []Span) {
 	for i, n := range s.Take {
 		for lot, from := int32(i), s.From; n > 0 && from < s.Until; {
 			until := min(s.Until, line.StepEnd(lot, from))
-			free := line.Lowest(lot, from, until)
-			if free >= n && until < s.Until {
-				until = min(s.Until, line.FirstBelow(lot, n, until, s.Until))
-			}
-			if free > 0 {
+			if free := line.Lowest(lot, from, until); free > 0 {
 				take := make([]int32, len(s.Take))
 				take[lot] = min(n, free)
 				spans = append(spans, Span{s.Job, from, until, take})

@@ -27,8 +27,6 @@ type clearing struct {
 	resume int
 	// longestGrace is that of any run so far. The site's limit may have been lowered since.
 	longestGrace time.Duration
-	// line is memory that clearingLine reuses.
-	line plan.Timeline
 }
 
 // NoteGrace takes that of a preemptible run.
@@ -156,10 +154,9 @@ func (p *Planner) takeWithoutVictims(h *Hold, own gap) []int32 {
 	return own.take()
 }
 
-// clearingLine returns what a hold must fit beside. It evicts for no other that has yet to be cleared. The line is good until the next call.
+// clearingLine returns what a hold must fit beside. It evicts for no other that has yet to be cleared.
 func (p *Planner) clearingLine(h *Hold, now int64) *plan.Timeline {
-	line := &p.clearing.line
-	line.CopyFrom(p.base)
+	line := p.base.Clone()
 	swap(line, append(p.unclearedSpans(h), h.spans...), nil)
 	for _, f := range p.holds.fallbacks {
 		if f.hold.Row.Part.Job != h.part.ID {
