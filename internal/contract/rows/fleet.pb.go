@@ -931,7 +931,7 @@ type FleetShare struct {
 	Leave   FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
 	// StagedOver is set on a lost share with the script, once a replacement may have staged in.
 	StagedOver bool `protobuf:"varint,223,opt,name=staged_over,json=stagedOver,proto3" json:"staged_over,omitempty"`
-	// Frozen is how long it is known to have been frozen, if its run outlives nodes.
+	// Frozen is how long it is known to have been frozen.
 	Frozen int64 `protobuf:"varint,222,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// InTouch is set while its loss awaits the looks for a receipt. It is how long it ran before its agent was lost.
 	InTouch       *int64 `protobuf:"varint,1130,opt,name=in_touch,json=inTouch,proto3,oneof" json:"in_touch,omitempty"`

@@ -55,10 +55,14 @@ func TestAWorkflowRunsOnWithoutASilentPieceThatWasCancelled(t *testing.T) {
 func TestSeedsThatAreKnownToFail(t *testing.T) {
 	for words, seed := range map[string]uint64{
 		"was booked for": 4616284176122911912, "with no epilog since": 37167891065340285, "although it is held": 30471934508532034,
-		"had had word in time": 3382235206344611, "node-seconds are kept for": 3382235206344619, "is charged": 8933599277447, "which was given up for": 4398046512483,
+		"had had word in time": 3382235206344611, "node-seconds are kept for": 3382235206344619, "which was given up for": 4398046512483,
 	} {
 		t.Run(words, func(t *testing.T) { knownbug.Expect(t, "E103", failureOf(t, seed, words)) })
 	}
+}
+
+func TestADeadMachineIsChargedThoughAnotherIsFrozenAfterwards(t *testing.T) {
+	wantPass(t, 8933599277447)
 }
 
 func TestALostSingletonIsNotTakenForItsNamesake(t *testing.T) {

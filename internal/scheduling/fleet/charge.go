@@ -172,7 +172,7 @@ func (s *share) lastedInTouch() time.Duration {
 	}
 	start := max(r.lastStart, core.Time(r.Status.Started), core.Time(s.row.Recruit.GetStart()))
 	frozen := r.row.Frozen
-	if jobspec.Outlives(r.row.Task.OnNodeLoss) && !s.frozen {
+	if !s.frozen {
 		frozen = s.row.Frozen // The others may have been frozen before it came, or after it went.
 	}
 	until := s.agent.lostAt

@@ -9,7 +9,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // A share is frozen at its fence, a deadline on its machine's own clock. The invariants:
@@ -173,7 +172,7 @@ func (f *Fleet) renewAll(r *Run) {
 func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
 	r, frozen := s.run, int64(agent.FrozenFor(state, s.agent.reading()))
 	s.frozen = state.FrozenAt != 0
-	if frozen > s.row.Frozen && jobspec.Outlives(r.row.Task.OnNodeLoss) {
+	if frozen > s.row.Frozen {
 		s.row.Frozen = frozen
 		f.saveShare(s)
 	}
