@@ -11,8 +11,16 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-// A slow disk draws a change of priority out, and no pass runs on the cluster meanwhile.
+// A slow disk draws the change out, and no pass runs on the cluster meanwhile.
 func TestALongChangeCostsNobodyAPromisedStart(t *testing.T) {
+	promiseThrough(t, &tuttiv1.ChangeRequest{Priority: new(int32(1))})
+}
+
+func TestALongCancelCostsNobodyAPromisedStart(t *testing.T) {
+	promiseThrough(t, &tuttiv1.ChangeRequest{Cancel: true})
+}
+
+func promiseThrough(t *testing.T, like *tuttiv1.ChangeRequest) {
 	for home, pieces := range map[string][]trace.Piece{"a": {on("a", 1)}, parent: {on("a", 1), on("b", 1)}} {
 		for _, lost := range []string{"a", parent} {
 			t.Run(home+", and the leader of "+lost, func(t *testing.T) {
@@ -26,7 +34,8 @@ func TestALongChangeCostsNobodyAPromisedStart(t *testing.T) {
 				s.send(17, fault(trace.Kill, lost, trace.Leader, 5))
 				s.send(17, job("later", "zed", hour, on("a", 1)))
 				s.RunUntil(16)
-				change := &tuttiv1.ChangeRequest{Ids: []uint64{s.Number("array")}, Key: "k", Priority: new(int32(1))}
+				change := proto.CloneOf(like)
+				change.Ids, change.Key = []uint64{s.Number("array")}, "k"
 				s.Call(core.GroupOf(change.Ids[0]), "root", change, func(proto.Message, error) {})
 				s.RunUntil(60)
 				promised, later := s.get("w").Summary, s.get("later").Summary
@@ -34,7 +43,7 @@ func TestALongChangeCostsNobodyAPromisedStart(t *testing.T) {
 					t.Errorf("the workflow is %v", promised)
 				}
 				// A cluster does not wait for a parent that is so slow to find a new leader.
-				if waited := later.Start > promised.Start; later.State != running || waited == (home == parent && lost == parent) {
+				if waited := later.Start > promised.Start; later.State != running || waited == (like.Cancel || home == parent && lost == parent) {
 					t.Errorf("the job that came midway is %v", later)
 				}
 			})

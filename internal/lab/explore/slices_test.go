@@ -26,3 +26,14 @@ func TestPromisesHoldInTheSmallestSlices(t *testing.T) {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }
+
+// Every change in these seeds then takes several slices, with its jobs aside.
+func TestChangesStayWholeInTheSmallestSlices(t *testing.T) {
+	t.Parallel()
+	program := build(t,
+		bug{"one task", "scheduling/lobby/chore.go", "tasksPerSlice = ", "tasksPerSlice = 1 + 0*"},
+		bug{"two jobs aside", "scheduling/lobby/aside.go", "asidePerSlice = ", "asidePerSlice = 2 + 0*"})
+	if out, err := exec.Command(program, "explore", "--first", "6291456", "--seeds", "1000").Output(); err != nil {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}

@@ -70,7 +70,7 @@ func (c host) SetTicket(id uint64, ticket *rows.Ticket) {
 
 func (c host) SetAside(id uint64) bool {
 	j := c.jobs.get(id)
-	if j.row.Until != 0 || j.row.Preparation != nil {
+	if j == nil || j.row.Until != 0 || j.row.Preparation != nil {
 		return false
 	}
 	if j.queued() {

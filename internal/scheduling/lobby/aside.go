@@ -70,7 +70,7 @@ func (l *Lobby) setSomeAside(s *sweep) (saved bool) {
 			continue
 		}
 		for ; work < asidePerSlice && s.place < int(a.row.Tasks); s.place++ {
-			work += l.withdraw(s, jobspec.TaskID(id, int(a.row.Tasks)-1-s.place), early)
+			work += l.withdrawTask(s, jobspec.TaskID(id, int(a.row.Tasks)-1-s.place), early)
 		}
 		if s.place == int(a.row.Tasks) {
 			s.looked, s.place = s.looked+1, 0
@@ -98,6 +98,15 @@ func (l *Lobby) mayGoByTasks(s *sweep, a *array, early *rows.Swept) bool {
 	}
 	s.looked++
 	return false
+}
+
+// withdrawTask is withdraw for an array that the sweep may change. Most tasks then need no look at their rows.
+func (l *Lobby) withdrawTask(s *sweep, id uint64, early *rows.Swept) (work int) {
+	if jobspec.Withdraws(s.Request) && !l.letsOthersIn(s, id) && l.setAside(s, id) {
+		s.torn = true
+		return 1
+	}
+	return l.withdraw(s, id, early)
 }
 
 // withdraw sets a job or a task aside, and returns how much work that was. It changes one at once if that affects others by more than its place.

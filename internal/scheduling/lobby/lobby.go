@@ -82,8 +82,8 @@ type Host interface {
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
-	// SetAside keeps an unfinished job out of the queue, whatever its ticket says, and saves nothing. It reports false,
-	// and does nothing, for one that has more than a place there: nodes, a promise or a booking.
+	// SetAside keeps a job out of the queue, whatever its ticket says, and saves nothing. It reports false,
+	// and does nothing, for one that has finished, or has more than a place there: nodes, a promise or a booking.
 	SetAside(id uint64) bool
 	// BringBack undoes that, if the job is still live.
 	BringBack(id uint64)
