@@ -14,7 +14,7 @@ import (
 const (
 	// So many are laid one by one after the listed slots, and after each opening.
 	laterSlots, slotsInOpening = 512, 16
-	// Every change lays them all afresh. So many reservations share allLaterSlots, though each has twice those of an opening.
+	// Every change lays them all afresh. So the recurring reservations share allLaterSlots, though each has twice those of an opening.
 	allLaterSlots = 16 * laterSlots
 	// mostFreeings bounds the openings at which nodes come free.
 	mostFreeings = 64
@@ -43,8 +43,13 @@ func (p *Planner) unlisted(r *reservation, from, lead, tail int64) (spans []Span
 			asOne(next + 1)
 		}
 	}
-	all := p.reservations.list
-	if singly(next + int64(min(laterSlots, max(allLaterSlots/len(all), 2*slotsInOpening)))); next < far {
+	all, recurring := p.reservations.list, 0
+	for _, other := range all {
+		if other.Spec.Beyond != 0 && other.Spec.Schedule != nil {
+			recurring++
+		}
+	}
+	if singly(next + int64(min(laterSlots, max(allLaterSlots/recurring, 2*slotsInOpening)))); next < far {
 		r.solidFrom = int64(slots.Begin(next - slotsInOpening))
 	}
 	openings := slices.Clone(r.openings)
