@@ -62,6 +62,8 @@ type pass struct {
 	movable int
 	// urgent counts those of them that have an admin priority, and lifts is how many lower spans they may yet lift.
 	urgent, lifts int
+	// urgentLifts is the same for the holds that evict.
+	urgentLifts int
 
 	skips   skipTable
 	pruning pruning
@@ -128,7 +130,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
 	p.keepFromAll()
 	p.movable, p.lastKept, p.firstChange = 0, nil, nil
-	p.urgent, p.lifts, p.savedAhead, p.quoted = 0, mostLifts, 0, 0
+	p.urgent, p.lifts, p.urgentLifts, p.savedAhead, p.quoted = 0, mostLifts, mostLifts, 0, 0
 	if !s.quotes {
 		p.findMovers()
 	}

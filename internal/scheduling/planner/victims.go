@@ -193,10 +193,10 @@ func (p *pass) evictableFor(pt *part) overlooked {
 		return overlooked{}
 	}
 	if pt.hold != nil && state != asked { // Each looks at all the others, so only the first may seek a move over them.
-		if p.lifts <= 0 {
+		if p.urgentLifts <= 0 {
 			return overlooked{}
 		}
-		p.lifts -= len(p.planner.holds.placed)
+		p.urgentLifts -= len(p.planner.holds.placed)
 	}
 	if p.quotes {
 		spans = p.planner.endedRoom(p.now)
