@@ -2,7 +2,7 @@
 //
 // The site has ten times Harrowgate's nodes and queue. The leader that takes the calls is killed halfway through each load.
 // A pair of figures is from before that and after it. The other user's are the longest waits, in seconds: for an answer,
-// and from a submission to its start. Elections leave out the one after the kill.
+// and from a submission to its start. Elections leave out the one after the kill. A start that took over a second has its history below.
 //
 //	go build -o bin/ ./cmd/tutti && go run ./benchmarks/every-call -tutti bin/tutti -run Change
 package main
@@ -81,6 +81,9 @@ func run(o bench.CallOptions, pattern string) error {
 		pair := func(a, b time.Duration) string { return fmt.Sprintf("%.2f,%.2f", a.Seconds(), b.Seconds()) }
 		fmt.Printf(row, f.Load.Name(), f.Answered, f.Refused, int(f.Took.Round(time.Second).Seconds()), fmt.Sprint(f.Batch, ",", f.BatchAfter), f.Elections, f.Memory>>20,
 			pair(f.Before.Answer, f.After.Answer), pair(f.Before.Start, f.After.Start), fmt.Sprint(f.Missed, "/", f.Promised))
+		if max(f.Before.Start, f.After.Start) > time.Second {
+			fmt.Printf("  %.300s\n", f.Slowest)
+		}
 		if f.Refusal != nil {
 			fmt.Printf("  %.130s\n", f.Refusal)
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -31,6 +32,10 @@ type bystander struct {
 	struck           time.Time
 	before, after    Waits
 	promised, missed int
+	// slowest is the one that waited longest to start, and answer what its submitter was told.
+	slowest     *tuttiv1.Job
+	answer      *tuttiv1.Summary
+	slowestTook time.Duration
 }
 
 func unixSeconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
@@ -71,7 +76,13 @@ func (b *bystander) run(ctx context.Context, begin float64) {
 		started = job.Summary.Start
 	}
 	if begin == 0 {
-		b.note(sent, core.DurationOf(started-unixSeconds(sent)), func(w *Waits) *time.Duration { return &w.Start })
+		took := core.DurationOf(started - unixSeconds(sent))
+		b.note(sent, took, func(w *Waits) *time.Duration { return &w.Start })
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if took > b.slowestTook {
+			b.slowest, b.answer, b.slowestTook = job, answer, took
+		}
 	} else if answer.GetState() == tuttiv1.State_STATE_PROMISED {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -89,6 +100,15 @@ func (b *bystander) note(sent time.Time, took time.Duration, of func(*Waits) *ti
 		longest = of(&b.before)
 	}
 	*longest = max(*longest, took)
+}
+
+// story says what became of the slowest, with seconds from its submission.
+func (b *bystander) story() string {
+	text := fmt.Sprintf("it was told %q", b.answer.GetReason())
+	for _, event := range b.slowest.GetHistory() {
+		text += fmt.Sprintf("; %.2f %s", event.At-b.slowest.Summary.Submitted, event.Text)
+	}
+	return text
 }
 
 func (b *bystander) strike() {

@@ -53,6 +53,8 @@ type Figures struct {
 	// Before and After are the bystander's, around the kill.
 	Before, After    Waits
 	Promised, Missed int
+	// Slowest has the history of the workflow that waited longest to start.
+	Slowest string
 }
 
 // A callSite is the calls.Driver of real processes.
@@ -172,6 +174,7 @@ func (s *callSite) play(stage *calls.Stage, load calls.Load, o CallOptions) (f F
 		f.Elections--
 	}
 	f.Before, f.After, f.Promised, f.Missed = b.before, b.after, b.promised, b.missed
+	f.Slowest = b.story()
 	return f, errors.Join(restart(), revive())
 }
 
