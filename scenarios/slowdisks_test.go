@@ -34,3 +34,21 @@ func TestSlowDisksNeverStartOneSideAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallThatHasPassedCostsNoStart(t *testing.T) {
+	t.Parallel()
+	for _, group := range []string{"parent", "a"} {
+		t.Run(group, func(t *testing.T) {
+			s := replicated(t)
+			s.book(60, 5, 2)
+			s.send(10, slowDisks(group, 7, 5))
+			other := job("other", "olga", 5, on("a", 1), on("b", 1))
+			other.Begin = new(3000.0)
+			s.send(10.1, other)
+			s.RunUntil(70)
+			if w := s.get("w"); w.Summary.State != completed {
+				t.Errorf("it is %v: %s", w.Summary.State, w.Summary.Reason)
+			}
+		})
+	}
+}

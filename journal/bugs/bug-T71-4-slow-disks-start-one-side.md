@@ -5,11 +5,13 @@
 **Cause.** The parent gave go at any time up to 4 s after T, which is when the agents' windows close. But the go is saved by the parent and then by each child before an agent hears it. A quick cluster got it in time, and a slow one did not.
 A start at once was the most exposed, since its arming begins at T and not 2 s before.
 
-**Fix.** Each scheduler tells the others in its sessions how long a save takes: the longest of its last three, or two of its disk's writes. The parent gives go only while its own time and the slowest cluster's still fit in the window.
+**Fix.** Each scheduler tells the others in its sessions how long a save takes: the longer of its last two, or two of its disk's writes, within the last 8 s. The parent gives go only while its own time and the slowest cluster's still fit in the window.
 Otherwise the attempt is given up, and nothing has started. Where saves take over half a second, a start at once is put 2 s ahead, so that it is armed like any other.
 
 **Not chosen.** A child could pass on the go before it has saved it. But its successor would then take a running piece for one that never had go.
 A child could refuse to be ready late, but it cannot know how late its partners will be.
+
+**A mistake.** At first those times never aged. A second reader saw that one stall on an idle parent could then cost a start an hour later. `TestAStallThatHasPassedCostsNoStart` covers that.
 
 **Test:** `TestSlowDisksNeverStartOneSideAlone` tries writes of 0.3 to 1.3 s on a cluster, the parent or both. Without the fix, at least ten of its 27 cases fail.
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -23,8 +22,13 @@ type commits struct {
 	// pending has those that have not committed, oldest first.
 	pending []proposal
 	stalled bool
-	// took has the times of the last few, latest first.
-	took [3]time.Duration
+	// latest has the last two to commit.
+	latest [2]timedCommit
+}
+
+type timedCommit struct {
+	took  time.Duration
+	ended core.Time
 }
 
 type proposal struct {
@@ -43,11 +47,25 @@ func (h *host) proposeBatch(batch *rows.ReplicaBatch) uint64 {
 func (h *host) SaveTime(group int) time.Duration {
 	switch {
 	case group == h.replica.config.Addr.Group:
-		return max(slices.Max(h.commits.took[:]), h.replica.node.SaveTime())
+		return h.ownSaveTime()
 	case h.sessions == nil || core.Remote(group):
 		return 0
 	}
 	return h.sessions.Session(core.Peer{Group: group}).SaveTime()
+}
+
+// saveMemory is how long a save's time is a guide to the next. It outlasts the arming and the window of a start.
+const saveMemory = 8 * time.Second
+
+func (h *host) ownSaveTime() time.Duration {
+	since := h.replica.config.World.Mono().Add(-saveMemory)
+	longest := h.replica.node.SaveTime(since)
+	for _, c := range h.commits.latest {
+		if c.ended > since {
+			longest = max(longest, c.took)
+		}
+	}
+	return longest
 }
 
 // watchCommits is called in every batch, and so at least once in each of Raft's beats. The
@@ -57,7 +75,7 @@ func (h *host) watchCommits() {
 	now, stalled := r.config.World.Mono(), c.stalled
 	for ; len(c.pending) > 0 && c.pending[0].index <= r.store.Applied(); c.pending = c.pending[1:] {
 		stalled = stalled && now.Sub(c.pending[0].at) >= overdue
-		c.took = [...]time.Duration{now.Sub(c.pending[0].at), c.took[0], c.took[1]}
+		c.latest = [...]timedCommit{{now.Sub(c.pending[0].at), now}, c.latest[0]}
 		h.sessions.SetConfirmed(c.pending[0].at)
 	}
 	heldSince := core.Never
