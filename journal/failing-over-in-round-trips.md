@@ -41,12 +41,22 @@ Such a workflow begins no round until the walk of each of its links has come to 
 **Asks during the walk.** A child's new leader plans nothing until the parent has named all waiting parts, so that no lower job takes their nodes. Asks waited too. Past 8,192 parts, they now get a rough estimate at once.
 The cost is that a workflow which could be promised in that moment is told that it waits, and is promised after the first pass.
 
-**Congestion.** The walk wrote its messages as fast as it could, into the same session as asks and gos. It now gives way while over 4,096 are unacknowledged, plus a round trip's worth.
-On four overloaded cores that stretched a walk to 4.2 s, near the 5 s after which a child dropped the parts that had not been named. So a child now waits for as long as names keep coming.
+**Congestion, which lost.** The walk writes its messages as fast as it can, into the same session as asks and gos. We had it give way while over 4,096 were unacknowledged ("Have a walk give way on a congested link").
+In one run each on four overloaded cores, the slowest answer fell from 1.3 to 1.0 s, but the walk went from 1.6 to 4.2 s. On the idle machine it gained nothing, so it is removed.
+One part stays: a child dropped the parts that had not been named within 5 s, and now waits for as long as names keep coming.
 
 ## What each gains
 
-ABLATION
+These are the slowest answers in ms at 6,400 a second, on seeds 7101 to 7103. Each pair of rows that ran in turn is marked with a letter. The two changes of the third row were timed together, but each bears on only one column.
+
+| | Basalt's leader | the parent's |
+| --- | --- | --- |
+| 2c5ccf3a (a) | 523, 667, 912 | 1,914, 2,075, 2,088 |
+| with knocking and held calls (b) | 454, 567, 607 | 1,752, 1,791, 1,815 |
+| with asks answered in the walk, and retries reconciled at once (b) | 164, 208, 216 | 446, 461, 498 |
+| with a walk that gives way (a) | 186, 186, 199 | 453, 525, 655 |
+
+The other figures here, and the manual's, are from before that last change was removed.
 
 ## What stands in the way
 

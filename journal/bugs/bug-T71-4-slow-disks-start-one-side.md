@@ -11,7 +11,7 @@ Otherwise the attempt is given up, and nothing has started. Where saves take ove
 **Not chosen.** A child could pass on the go before it has saved it. But its successor would then take a running piece for one that never had go.
 A child could refuse to be ready late, but it cannot know how late its partners will be.
 
-**A mistake.** At first those times never aged. A second reader saw that one stall on an idle parent could then cost a start an hour later. `TestAStallThatHasPassedCostsNoStart` covers that.
+**A mistake.** At first those times never aged. A second reader saw that one stall on an idle parent could then cost a start an hour later, and a model tester showed it (T81-1). `TestAStallThatHasPassedCostsNoStart` covers that.
 
 **Test:** `TestSlowDisksNeverStartOneSideAlone` tries writes of 0.3 to 1.3 s on a cluster, the parent or both. Without the fix, at least ten of its 27 cases fail.
 

@@ -151,8 +151,6 @@ type SchedulerEnv interface {
 	LastHeard(peer Peer) Time
 	// SaveTime is how long one of the site's schedulers, which may be this one, expects its next change to take to be saved.
 	SaveTime(group int) time.Duration
-	// Congested reports whether a message to one of the site's other schedulers would now wait behind thousands.
-	Congested(group int) bool
 	// HandOver has another replica take the lead, if one can. It is for a scheduler that lacks
 	// something which that replica may have.
 	HandOver(reason string)

@@ -31,8 +31,6 @@ type Env struct {
 	OutOfStep map[int]bool
 	// HeardAt is what LastHeard returns.
 	HeardAt map[core.Peer]core.Time
-	// Jammed has the groups whose links are congested.
-	Jammed map[int]bool
 	// Guessed is what Guessing returns.
 	Guessed bool
 	// Steady is what SteadySince returns.
@@ -214,9 +212,6 @@ func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }
 
 // SaveTime implements core.SchedulerEnv.
 func (e *Env) SaveTime(int) time.Duration { return 0 }
-
-// Congested implements core.SchedulerEnv.
-func (e *Env) Congested(group int) bool { return e.Jammed[group] }
 
 // HandOver implements core.SchedulerEnv.
 func (e *Env) HandOver(string) { e.HandOvers++ }

@@ -227,8 +227,6 @@ func (h *host) SteadySince() core.Time { return 0 }
 
 func (h *host) LastHeard(core.Peer) core.Time { return h.Now() }
 
-func (h *host) Congested(int) bool { return false }
-
 func (h *host) SaveTime(int) time.Duration { return 0 }
 
 func (h *host) Faultless() bool { return true }

@@ -206,11 +206,6 @@ func (h *host) LastHeard(peer core.Peer) core.Time {
 	return h.Now().Add(-ago)
 }
 
-// Congested implements core.SchedulerEnv.
-func (h *host) Congested(group int) bool {
-	return h.sessions != nil && !core.Remote(group) && h.sessions.Session(core.Peer{Group: group}).Congested()
-}
-
 // HandOver implements core.SchedulerEnv. The lead may not change in the middle of a batch.
 func (h *host) HandOver(reason string) {
 	h.Background(func() {}, func() { h.replica.node.Yield(reason) })

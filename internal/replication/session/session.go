@@ -77,24 +77,6 @@ func (s *Session) SaveTime() time.Duration {
 	return s.saveTime
 }
 
-// A scheduler takes about messageTime for a message, and so 16 ms for fewMessages.
-const (
-	messageTime = 4 * time.Microsecond
-	fewMessages = 4096
-)
-
-// Congested reports whether more messages are unacknowledged than it takes to keep the peer busy. A nil session has none.
-func (s *Session) Congested() bool {
-	if s == nil {
-		return false
-	}
-	count := len(s.out.queue)
-	for _, c := range s.out.flight {
-		count += len(c.messages)
-	}
-	return count > fewMessages+int(s.out.window.path/messageTime)
-}
-
 func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	l := s.link
 	s.confirmed, s.numbered = s.confirmed || segment.Open, max(s.numbered, segment.Numbered)

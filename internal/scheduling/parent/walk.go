@@ -15,8 +15,6 @@ import (
 const (
 	walkSlice = 1024
 	walkPause = 200 * time.Microsecond
-	// A walk gives way while its link is congested, or asks and gos would wait behind all that it sends. It still has a slice in each walkPatience.
-	walkPatience = 50 * time.Millisecond
 )
 
 // A walk visits a link's workflows in order of id.
@@ -25,7 +23,6 @@ type walk struct {
 	after uint64
 	visit func(id uint64)
 	done  func()
-	moved core.Time
 }
 
 // walks are those in progress, oldest first.
@@ -49,30 +46,22 @@ func (g *registry) endWalk(l *link) {
 
 func (g *registry) walkOn() {
 	ws := &g.walks
-	now := g.env.Now()
-	mayMove := func(w *walk) bool { return now.Sub(w.moved) >= walkPatience || !g.env.Congested(w.link.cluster.Group) }
-	for i := slices.IndexFunc(ws.line, mayMove); i >= 0 && ws.spent < walkSlice; i = slices.IndexFunc(ws.line, mayMove) {
-		g.walkSome(ws.line[i])
+	for len(ws.line) > 0 && ws.spent < walkSlice {
+		w := ws.line[0]
+		w.after = w.link.workflows.after(w.after)
+		if w.after == 0 {
+			ws.line = ws.line[1:]
+			w.done()
+			continue
+		}
+		ws.spent += g.live[w.after].effort()
+		w.visit(w.after)
 	}
-	if (ws.spent > 0 || len(ws.line) > 0) && !ws.pause.Pending() {
+	if ws.spent > 0 && !ws.pause.Pending() {
 		g.timers.Set(&ws.pause, g.env.Now().Add(walkPause), func() {
 			ws.spent = 0
 			g.walkOn()
 		})
-	}
-}
-
-// walkSome goes on until the slice is spent, or the walk is over.
-func (g *registry) walkSome(w *walk) {
-	ws := &g.walks
-	for w.moved = g.env.Now(); ws.spent < walkSlice && slices.Contains(ws.line, w); {
-		if w.after = w.link.workflows.after(w.after); w.after == 0 {
-			g.endWalk(w.link)
-			w.done()
-			return
-		}
-		ws.spent += g.live[w.after].effort()
-		w.visit(w.after)
 	}
 }
 
