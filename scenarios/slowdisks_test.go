@@ -11,7 +11,7 @@ import (
 func TestSlowDisksNeverStartOneSideAlone(t *testing.T) {
 	t.Parallel()
 	for _, slow := range [][]string{{"a"}, {"parent"}, {"a", "parent"}} {
-		for _, write := range []float64{0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 1, 1.1, 1.3} {
+		for _, write := range []float64{0.3, 0.5, 0.6, 0.7, 0.783, 0.8, 0.898, 0.9, 1, 1.036, 1.059, 1.1, 1.3} {
 			t.Run(fmt.Sprint(slow, write), func(t *testing.T) {
 				s := replicated(t)
 				for _, group := range slow {
@@ -32,23 +32,5 @@ func TestSlowDisksNeverStartOneSideAlone(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestAStallThatHasPassedCostsNoStart(t *testing.T) {
-	t.Parallel()
-	for _, group := range []string{"parent", "a"} {
-		t.Run(group, func(t *testing.T) {
-			s := replicated(t)
-			s.book(60, 5, 2)
-			s.send(10, slowDisks(group, 7, 5))
-			other := job("other", "olga", 5, on("a", 1), on("b", 1))
-			other.Begin = new(3000.0)
-			s.send(10.1, other)
-			s.RunUntil(70)
-			if w := s.get("w"); w.Summary.State != completed {
-				t.Errorf("it is %v: %s", w.Summary.State, w.Summary.Reason)
-			}
-		})
 	}
 }

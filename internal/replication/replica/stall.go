@@ -22,11 +22,12 @@ type commits struct {
 	// pending has those that have not committed, oldest first.
 	pending []proposal
 	stalled bool
-	// latest has the last two to commit.
-	latest [2]timedCommit
+	// latest has the last two writes that committed any.
+	latest [2]timedWrite
 }
 
-type timedCommit struct {
+// A timedWrite took its time from the end of the one before, or from the first batch that it carried.
+type timedWrite struct {
 	took  time.Duration
 	ended core.Time
 }
@@ -57,15 +58,31 @@ func (h *host) SaveTime(group int) time.Duration {
 // saveMemory is how long a save's time is a guide to the next. It outlasts the arming and the window of a start.
 const saveMemory = 8 * time.Second
 
+// ownSaveTime allows for two writes, since a change can come just after one has begun.
 func (h *host) ownSaveTime() time.Duration {
-	since := h.replica.config.World.Mono().Add(-saveMemory)
-	longest := h.replica.node.SaveTime(since)
-	for _, c := range h.commits.latest {
-		if c.ended > since {
-			longest = max(longest, c.took)
+	now := h.replica.config.World.Mono()
+	longest := h.commits.writing(now)
+	for _, w := range h.commits.latest {
+		if now.Sub(w.ended) < saveMemory {
+			longest = max(longest, w.took)
 		}
 	}
-	return longest
+	return 2 * longest
+}
+
+// noteWrite leaves out what commits just behind a write that it waited for, since one write's batches are acknowledged separately.
+func (c *commits) noteWrite(now core.Time) {
+	if took, last := c.writing(now), c.latest[0]; c.pending[0].at >= last.ended || took > last.took/8 {
+		c.latest = [...]timedWrite{{took, now}, last}
+	}
+}
+
+// writing returns how long the present write has taken.
+func (c *commits) writing(now core.Time) time.Duration {
+	if len(c.pending) == 0 {
+		return 0
+	}
+	return now.Sub(max(c.pending[0].at, c.latest[0].ended))
 }
 
 // watchCommits is called in every batch, and so at least once in each of Raft's beats. The
@@ -73,9 +90,11 @@ func (h *host) ownSaveTime() time.Duration {
 func (h *host) watchCommits() {
 	c, r := &h.commits, h.replica
 	now, stalled := r.config.World.Mono(), c.stalled
+	if len(c.pending) > 0 && c.pending[0].index <= r.store.Applied() {
+		c.noteWrite(now)
+	}
 	for ; len(c.pending) > 0 && c.pending[0].index <= r.store.Applied(); c.pending = c.pending[1:] {
 		stalled = stalled && now.Sub(c.pending[0].at) >= overdue
-		c.latest = [...]timedCommit{{now.Sub(c.pending[0].at), now}, c.latest[0]}
 		h.sessions.SetConfirmed(c.pending[0].at)
 	}
 	heldSince := core.Never

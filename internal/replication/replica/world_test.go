@@ -96,6 +96,9 @@ type machine struct {
 
 // A process is one run of a replica or agent, and its core.World.
 type process struct {
+	// env is that of its latest scheduler.
+	env core.SchedulerEnv
+
 	// busyUntil is what its clock shows in a batch that has taken time.
 	busyUntil core.Time
 	batches   int
@@ -247,6 +250,7 @@ func (m *machine) start() {
 	config.World = p
 	config.NewScheduler = func(env core.SchedulerEnv) core.Scheduler {
 		g := m.group
+		p.env = env
 		return &counter{
 			env: env, t: g.t, loaded: func() { m.pause(g.loadCost) }, served: func() { p.spend(g.serveCost) },
 			claims: func() int { return g.followed }, started: func() { p.spend(time.Duration(g.followed) * 2 * time.Microsecond) },

@@ -46,6 +46,7 @@ func (n *negotiator) stepCommitted(w *workflow) {
 	n.dropRound(w)
 	if w.every((*part).ready) && n.inStep(w) && !n.epilogsMayRun(w.id) {
 		if n.goesTooLate(w) {
+			n.save(w) // That shows whether the parent's disks are still slow.
 			n.wakeAt(w, n.env.Now().Add(leasePeriod))
 			return
 		}

@@ -142,15 +142,6 @@ func (n *Node) writeTime() time.Duration {
 	return n.disk.took
 }
 
-// SaveTime returns how long this replica's disk may need for a change, which can come just after a write has begun.
-// It is zero if it has written nothing since some time.
-func (n *Node) SaveTime(since core.Time) time.Duration {
-	if !n.disk.writing && n.disk.began.Add(n.disk.took) < since {
-		return 0
-	}
-	return 2 * n.writeTime()
-}
-
 // hungWrite is how long a write takes on a disk that counts as hung. A group still works with writes of a few seconds.
 const hungWrite = 10 * time.Second
 
