@@ -8,7 +8,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md), [partner sites](partner-sites.md), [guests](guests.md), [the tunnel](the-tunnel.md), [last bytes](last-bytes.md), [starts that can still be lost](starts-that-can-still-be-lost.md), [many starts at once](many-starts-at-once.md), [rest after a failed move](rest-after-a-failed-move.md), [the slow agreement](the-slow-agreement.md), [answering a nudge](answering-a-nudge.md) |
 | Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md), [specifying the plan](specifying-the-plan.md), [one order of workflows](one-order-of-workflows.md), [undecided room](undecided-room.md), [rank and usage to come](rank-and-usage-to-come.md), [whole changes](whole-changes.md), [evicting](evicting.md), [reservations](reservations.md), [deadlines](deadlines.md), [caps](caps.md), [excluding nodes](excluding-nodes.md), [slices](slices.md), [order that cannot be kept](order-that-cannot-be-kept.md) |
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md), [setting jobs aside](setting-jobs-aside.md), [every call](every-call.md), [surveys that follow change](surveys-that-follow-change.md), [why the plan misses its goals](why-the-plan-misses-its-goals.md) |
-| Replication, network and time | [replicating rows](replicating-rows.md), [demoting a replica](demoting-a-replica.md), [adding and moving replicas](adding-and-moving-replicas.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
+| Replication, network and time | [replicating rows](replicating-rows.md), [demoting a replica](demoting-a-replica.md), [adding and moving replicas](adding-and-moving-replicas.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [failing over in round trips](failing-over-in-round-trips.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
 | Failures, as designs | [a copy of the log](a-copy-of-the-log.md) |
 | Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [bounding callers' work](bounding-callers-work.md), [limits and metrics](limits-and-metrics.md), [turnover](turnover.md), [where the time goes](where-the-time-goes.md), [a step that is ready](a-step-that-is-ready.md), [memory](memory.md), [stowing scripts](stowing-scripts.md), [copying all the rows](copying-all-the-rows.md), [command line speed](command-line-speed.md) |
 | Nodes that fail | [silent machines](silent-machines.md), [arbiters](arbiters.md), [searching for a receipt](searching-for-a-receipt.md), [failed launches](failed-launches.md), [counting restarts](counting-restarts.md), [two contracts](two-contracts.md), [one way to a loss](one-way-to-a-loss.md), [declaring what exits mean](declaring-what-exits-mean.md), [nodes that cannot launch](nodes-that-cannot-launch.md), [a doubt about a limit](a-doubt-about-a-limit.md), [leaving a job that runs once alone](leaving-a-job-that-runs-once-alone.md), [limits that stay](limits-that-stay.md) |
