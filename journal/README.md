@@ -15,7 +15,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Preparing nodes | [phases](phases.md), [staging files](staging-files.md), [what a copy may replace](what-a-copy-may-replace.md), [a job's two ends](a-jobs-two-ends.md), [a job and its epilogs take turns](epilogs-wait.md), [closing known rows](closing-known-rows.md), [taking nodes out](taking-nodes-out.md), [switching machines off](switching-machines-off.md) |
 | Coupled applications | [services and needs](services-and-needs.md), [stopping in order](stopping-in-order.md), [outliving a node](outliving-a-node.md), [campaigns](campaigns.md), [mending chains](mending-chains.md), [looking inside](looking-inside.md), [interactive jobs](interactive-jobs.md) |
 | Scripts and steps | [watchdog](watchdog.md), [a start is an exec](a-start-is-an-exec.md), [a launch ahead of its start](a-launch-ahead-of-its-start.md), [nothing outlives a job](nothing-outlives-a-job.md), [what a script inherits](what-a-script-inherits.md), [signals](signals.md), [steps](steps.md), [srun on PATH](srun-on-path.md), [nodes of other groups](nodes-of-other-groups.md), [MPI](mpi.md), [what a node keeps of a job](what-a-node-keeps-of-a-job.md), [front ends that lose nothing](front-ends-that-lose-nothing.md) |
-| Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md), [agreeing with real Slurm](agreeing-with-slurm.md), [Slurm in the simulator](slurm-in-the-simulator.md), [coupling on busy Slurm](coupling-on-busy-slurm.md), [testing a hold](testing-a-hold.md), [overtaking a test](overtaking-a-test.md), [evidence on Slurm](evidence-on-slurm.md), [fences on Slurm](fences-on-slurm.md), [limits and order on Slurm](limits-and-order-on-slurm.md), [ids apart from Slurm](ids-apart-from-slurm.md), [prologs on Slurm](prologs-on-slurm.md), [accounts on Slurm](accounts-on-slurm.md), [rights on Slurm](rights-on-slurm.md), [urgent jobs and guests on Slurm](urgent-and-guests-on-slurm.md), [queued pilots](queued-pilots.md), [a cheaper bridge](a-cheaper-bridge.md), [Slurm's last rows](slurms-last-rows.md), [a leader without a scan](a-leader-without-a-scan.md), [batches through ssh](batches-through-ssh.md) |
+| Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md), [agreeing with real Slurm](agreeing-with-slurm.md), [Slurm in the simulator](slurm-in-the-simulator.md), [coupling on busy Slurm](coupling-on-busy-slurm.md), [testing a hold](testing-a-hold.md), [overtaking a test](overtaking-a-test.md), [evidence on Slurm](evidence-on-slurm.md), [fences on Slurm](fences-on-slurm.md), [limits and order on Slurm](limits-and-order-on-slurm.md), [ids apart from Slurm](ids-apart-from-slurm.md), [prologs on Slurm](prologs-on-slurm.md), [accounts on Slurm](accounts-on-slurm.md), [rights on Slurm](rights-on-slurm.md), [urgent jobs and guests on Slurm](urgent-and-guests-on-slurm.md), [queued pilots](queued-pilots.md), [a cheaper bridge](a-cheaper-bridge.md), [fewer scans of Slurm](fewer-scans-of-slurm.md), [Slurm's last rows](slurms-last-rows.md), [a leader without a scan](a-leader-without-a-scan.md), [batches through ssh](batches-through-ssh.md) |
 | Accounts, keys and history | [who may use an account](who-may-use-an-account.md), [charging](charging.md), [keys](keys.md), [history](history.md), [events](events.md), [clients and notices](clients-and-notices.md), [the live page](the-live-page.md), [keys in doubt](keys-in-doubt.md), [one key, one job](one-key-one-job.md), [answers that misled](answers-that-misled.md), [six wrong answers](six-wrong-answers.md), [a ledger](a-ledger.md), [expiry](expiry.md), [charging for stage-ins](charging-for-stage-ins.md) |
 | Running a site | [ports](ports.md), [finding processes](finding-processes.md), [growing a site](growing-a-site.md), [upgrading](upgrading.md), [restoring](restoring.md), [restoring one scheduler](restoring-one-scheduler.md), [epochs](epochs.md), [recording a loss](recording-a-loss.md), [retiring a cluster](retiring-a-cluster.md), [revoking](revoking.md), [schedulers hold revoked jobs](schedulers-hold-revoked-jobs.md), [what an operator hears](what-an-operator-hears.md), [the release build](the-release-build.md), [holding after a restore](holding-after-a-restore.md), [renaming and readdressing](renaming-and-readdressing.md) |
 | Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md), [reading the judges](reading-the-judges.md), [and those of epochs and scripts](reading-the-judges-of-epochs-and-scripts.md), [explorer seeds that ask too much](explorer-seeds-that-ask-too-much.md), [which mistakes the explorer catches](which-mistakes-the-explorer-catches.md), [scripts in the simulator](scripts-in-the-simulator.md) |
