@@ -34,3 +34,23 @@ func TestSlowDisksNeverStartOneSideAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallThatHasPassedCostsNoStart(t *testing.T) {
+	t.Parallel()
+	for _, group := range []string{"parent", "a"} {
+		for _, start := range []float64{20, 22.3, 60} {
+			t.Run(fmt.Sprint(group, start), func(t *testing.T) {
+				s := replicated(t)
+				s.book(start, 5, 2)
+				s.send(10, slowDisks(group, 7, 1))
+				other := job("other", "olga", 5, on("a", 1), on("b", 1))
+				other.Held = new(true)
+				s.send(10.1, other)
+				s.RunUntil(start + 12)
+				if w := s.get("w"); w.Summary.State != completed {
+					t.Errorf("it is %v: %s", w.Summary.State, w.Summary.Reason)
+				}
+			})
+		}
+	}
+}

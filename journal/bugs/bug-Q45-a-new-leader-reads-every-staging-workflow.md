@@ -11,4 +11,6 @@ A listing waits for that line, or it would have read them all itself.
 
 **Tests:** `TestANewLeaderBuildsTransfersASliceAtATime` and `TestOneUsersTransfersAreNotBuiltBeforeAllOfAnothers`.
 
+**Not shown on real processes.** The tester's script needs seven cores. On four it failed in its set-up, and on three it had not ended after 270 s.
+
 **Cost.** After a failover, a workflow far down its owner's line shows no progress of its inputs until it has been reached.

@@ -12,6 +12,7 @@ Otherwise the attempt is given up, and nothing has started. Where saves take ove
 A child could refuse to be ready late, but it cannot know how late its partners will be.
 
 **Two mistakes.** At first those times never aged. A second reader saw that one stall on an idle parent could then cost a start an hour later, and a model tester showed it (T81-1). A parent that holds back a go now also writes, to see whether it still must. `TestASlowSaveIsForgotten` covers the ageing.
+`TestAStallThatHasPassedCostsNoStart` shows that T is kept, but it passed on the faulty code too, since the simulated parent writes often enough by itself. So only the tester's script has shown that bug, and no test needs the extra write.
 The first estimate was the longest of three commits. A sweep of 144 cases showed that three quick ones can come just before one that waits for a write, and that one write's batches commit separately. The test's odd values are from that sweep.
 
 **Test:** `TestSlowDisksNeverStartOneSideAlone` tries writes of 0.3 to 1.3 s on a cluster, the parent or both. Without the fix, at least ten of its cases fail.
