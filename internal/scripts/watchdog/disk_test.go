@@ -19,6 +19,16 @@ func (r *rig) fillDisk() {
 	}
 }
 
+// forgetAtLast keeps a watchdog that could not save its end from writing that as the test's folders are removed.
+func (r *rig) forgetAtLast() {
+	watchdog := r.watchdogPid()
+	r.alive(watchdog)
+	r.Cleanup(func() {
+		r.scripts.Forget(r.order.Share)
+		r.eventually("the watchdog is gone", func() bool { return !r.alive(watchdog) })
+	})
+}
+
 func TestAFullDiskHoldsUpNoWordBetweenAgentAndWatchdog(t *testing.T) {
 	r := newRig(t, "trap 'exit 3' USR1; echo $$ >pids; while :; do sleep 0.02; done")
 	r.order.Lease, r.order.Setting.Cpus = int64(10*time.Minute), []int32{1, 1}
@@ -72,6 +82,7 @@ func TestAFullDiskHoldsUpNoRoster(t *testing.T) {
 	r.order.Task.Script.Env, r.order.Setting.Cpus = []string{"PROGRAM=" + program}, []int32{1, 1}
 	r.scripts.Start(r.order)
 	r.pids(1)
+	r.forgetAtLast()
 	r.fillDisk()
 	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Nodes: "b[1-2]", Cpus: []int32{1, 1}, Endpoints: []*wire.Endpoint{{}, {}}})
 	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)

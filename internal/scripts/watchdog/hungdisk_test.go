@@ -31,11 +31,8 @@ func TestAHungDiskHoldsUpNeitherTheNewsOfAnEndNorItsReceipt(t *testing.T) {
 	r.scripts.Start(r.order)
 	r.pids(1)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
-	handle, watchdog := r.scripts.handles[r.order.Share], r.watchdogPid()
-	r.Cleanup(func() {
-		r.scripts.Forget(r.order.Share)
-		r.eventually("the watchdog is gone", func() bool { return !r.alive(watchdog) })
-	})
+	handle := r.scripts.handles[r.order.Share]
+	r.forgetAtLast()
 	r.hangDisk()
 	r.scripts.Extend(&wire.ExtendShare{Share: r.order.Share, Lease: 2 * r.order.Lease}) // Its report is the write that hangs.
 	r.await(func(s *wire.ShareState) bool { return s.Lease > r.order.Lease })
@@ -55,7 +52,7 @@ func TestAHungDiskHoldsUpNoCueLimitOrSignal(t *testing.T) {
 	r.order.Task.Waits = true
 	r.scripts.Start(r.order)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
-	r.Cleanup(func() { r.scripts.Forget(r.order.Share) })
+	r.forgetAtLast()
 	r.hangDisk()
 	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Places: []*wire.Place{{}}})
 	r.scripts.Cue(&wire.CueShare{Share: r.order.Share, Begin: true})
