@@ -109,3 +109,29 @@ func TestANewLeaderGoesOnWithAReleaseAside(t *testing.T) {
 		t.Errorf("%d jobs are in the queue in the end", r.planner.Tree.Len())
 	}
 }
+
+// The large array's last tasks are cancelled at once, since others wait for them. So it has ended before all have been looked at.
+func TestACancelGoesOnPastAnArrayThatEndsBetweenTwoSlices(t *testing.T) {
+	r := newRig(t)
+	arrayOf := func(indices string) *tuttiv1.JobSpec {
+		s := spec("ann", 16, 600, 600)
+		s.Array, s.Held = &tuttiv1.Array{Indices: indices}, true
+		return s
+	}
+	small, large := r.submit(arrayOf("1-10")), r.submit(arrayOf("1-3000"))
+	r.until(1)
+	most := &tuttiv1.ChangeRequest{Cancel: true}
+	for i := range uint64(2996) {
+		most.Ids = append(most.Ids, large+(i+1)*core.MaxGroups)
+	}
+	coretest.Call(r.Child, "ann", most)
+	r.until(2)
+	dependent := after(arrayOf("2997-3000"), large)
+	dependent.After[0].Kind, dependent.After[0].Indices = tuttiv1.Dependency_KIND_AFTER_CORR, "1-3000"
+	r.submit(dependent)
+	r.until(3)
+	coretest.Call(r.Child, "ann", &tuttiv1.ChangeRequest{Ids: []uint64{small, large}, Cancel: true})
+	if r.until(5); len(r.jobs.of("ann")) != 0 {
+		t.Errorf("%d jobs are left", len(r.jobs.of("ann")))
+	}
+}

@@ -62,7 +62,7 @@ func (l *Lobby) setSomeAside(s *sweep) (saved bool) {
 		a := l.arrays[id]
 		if a == nil {
 			work += l.withdraw(s, id, early)
-			s.looked++
+			s.looked, s.place = s.looked+1, 0 // It may be an array that has ended since the last slice.
 			continue
 		}
 		if s.place == 0 && !l.mayGoByTasks(s, a, early) {
