@@ -9,6 +9,21 @@ import (
 	"tutti/api/tuttiv1"
 )
 
+func TestAHoldThatComesAfterARevocationOutlastsItsRelease(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "bob")
+	job, workflow, free := s.submitAs(sh, "bob", tomorrows("ash")), s.submitAs(sh, "bob", tomorrows("ash", "birch")), s.submitAs(sh, "bob", tomorrows("ash"))
+	sh.run(0, "revoke", "bob")
+	s.heldByAdmin(job, workflow, free)
+	sh.run(0, "hold", fmt.Sprint(job), fmt.Sprint(workflow))
+	sh.run(0, "release", fmt.Sprint(job), fmt.Sprint(workflow), fmt.Sprint(free))
+	for id, stays := range map[uint64]bool{job: true, workflow: true, free: false} {
+		if shown := sh.run(0, "show", fmt.Sprint(id)); strings.Contains(shown, "an admin holds it") != stays {
+			t.Errorf("it should still be held: %v\n%s", stays, shown)
+		}
+	}
+}
+
 func TestTheReleaseOfARevocationsHoldEndsNoOther(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "credential", "bob")

@@ -115,6 +115,19 @@ func (l *Lobby) coverHold(id uint64, job Job) {
 	}
 }
 
+// holdUnderCover notes a person's hold of a job that a revocation already holds, and reports whether c is one. An admin's outranks the owner's.
+func (l *Lobby) holdUnderCover(id uint64, job Job, c *rows.Change) bool {
+	t := revised(job.Ticket)
+	if t.Beneath == nil || c.GetHold() == 0 {
+		return false
+	}
+	if was := *t.Beneath; was != *c.Hold && was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN {
+		t.Beneath = c.Hold.Enum()
+		l.replaceHold(id, job, t, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN, "held by "+c.By+" as well")
+	}
+	return true
+}
+
 // holdBeneath returns the hold that a job would have but for a revocation's. It may have come into doubt since.
 func holdBeneath(t *rows.Ticket) tuttiv1.Cause {
 	switch was := t.GetBeneath(); {

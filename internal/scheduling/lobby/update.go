@@ -94,6 +94,8 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
 	if c.Requeue {
 		if l.mayRecall(id, job) {
+			l.holdUnderCover(id, job, c)
+			job, _ = l.host.Live(id)
 			l.recall(id, job, c.By, c.GetHold())
 		}
 		return
@@ -102,6 +104,7 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	switch {
 	case c.Revocation:
 		l.coverHold(id, job)
+	case l.holdUnderCover(id, job, c):
 	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
 	case releases(c) && !c.Rerun && holdBeneath(job.Ticket) != 0:
 		l.uncoverHold(id, job, c.By)
