@@ -44,6 +44,15 @@ func TestAPieceWhoseProfileOutlastsAnyWindowStartsWithItsPartner(t *testing.T) {
 	}
 }
 
+func TestASlowProfileMayExportMoreThanASocketHolds(t *testing.T) {
+	s := newSiteWithBadNode(t, 1, strings.Replace(withSlowProfile, "MODEL=v2", `A=$(printf %0100000d 0); export B=\$A C=\$A`, 1))
+	spec := s.spec(4, time.Minute, `echo ${#C} > began0`, "until [ -s began0 ]; do sleep 0.1; done")
+	spec.Pieces[0].Script.Login, spec.Pieces[0].Script.Prepare = true, "true"
+	if s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED); strings.TrimSpace(s.read("began0")) != "100000" {
+		t.Errorf("its variable had %s bytes", s.read("began0"))
+	}
+}
+
 func TestAGuestWhoseFolderComesFromASlowProfileStartsWithItsPartner(t *testing.T) {
 	t.Parallel()
 	if os.Getenv(insideApartName) == "" {

@@ -211,9 +211,11 @@ func (w *watchdog) Launch() (launchErr, probeErr error) {
 
 // reap turns the life of the script's processes into events, in order.
 func (w *watchdog) reap(script, prober int, said *os.File) {
+	var login sync.WaitGroup
+	login.Go(w.hearLogin) // The launcher waits if that is more than its gate has room for.
 	news := w.hearLauncher(said)
 	w.events <- func() { w.launched(news) }
-	w.hearLogin()
+	login.Wait()
 	for {
 		var status syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); {
