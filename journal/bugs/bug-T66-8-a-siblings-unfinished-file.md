@@ -26,3 +26,5 @@ A cancelled job's baseline stays open for `tutti fetch`, and would have cast dou
 **Test.** `TestARunningJobsUnfinishedFileDoesNotDestroyAGoodOne`, `TestAnArraysSecondRunLeavesOnlyItsOwnResults` and `TestAJobThatHadStoppedCastsNoDoubtOnALaterRun`. `TestNoVersionIsLost` now knows who wrote each version.
 
 **Cost.** An array's second run has both runs' results at home until its last task ends, and one copy of a common file for each task that rewrites it. Each such file costs a rename and a sync more. Every copy lists the open baselines, and the first after a cancel makes two tries.
+
+**Left.** The unfinished file still takes the good one's name, so the row stays among the known issues, with its expected failure.

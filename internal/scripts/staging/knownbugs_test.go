@@ -7,6 +7,19 @@ import (
 	"tutti/internal/contract/knownbug"
 )
 
+func TestARunningJobsUnfinishedFileDoesNotReplaceAGoodOne(t *testing.T) {
+	home, submit := newJobs(t)
+	fill(t, home, "out/b", "good")
+	first := submit("a", "", "out").starts()
+	submit("a", "", "out").starts().writes("out/b", "half")
+	first.writes("out/a", "whole").completes()
+	var wrong error
+	if text := textsIn(t, home)["out/b"]; text != "good" {
+		wrong = fmt.Errorf("the file at home has %q", text)
+	}
+	knownbug.Expect(t, "T66-8", wrong)
+}
+
 func TestAHostsLimitCoversAllOfAGuestsInputs(t *testing.T) {
 	home, submit := newJobs(t)
 	write(t, home, "data", 2000, 0o644)
