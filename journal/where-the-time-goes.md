@@ -105,6 +105,24 @@ The limit is 224 starts of the rank, at 5 to 10 ms each on 32 cores, after those
 The fixes of format 9 had cost nothing that shows. In turn with 2c5ccf3a, 69cfa40e took 1,063 to 1,123 ms against 989 to 1,176 with a smaller rank,
 and finished 2,681 to 3,039 workflows a second against 2,358 to 2,990. Its `srun` had 91 MB, against 72.
 
+## On one machine, after
+
+This is 1428bc94, measured in the same way. In turn with it, 2c5ccf3a took 1,061 to 1,107 ms from a promised T, and 1,220 to 1,538 at once.
+
+| phase | from a promised T | from the submission |
+| --- | --- | --- |
+| a node's watchdog starts | before T | 182, 233, 273 |
+| its listener starts | before T | 282, 338, 433 |
+| the script starts | 38 | 394 |
+| a node's supervisor starts | before T, but the script's own at 79 | 408, 478, 592 |
+| **its rank runs** | 188, 223, **275** (252 to 276) | 772, 803, **850** (831 to 854) |
+| the cores were computing, until the 90% | 75%, or 22 ms a node | 89%, or 99 ms a node |
+
+The launch ahead and the ready step together gave 306 and 956 ms, at 9aff56b0. The rest came from a cheaper watchdog and from no longer repeating the survey.
+
+What stands in the way is still CPU. From a promised T, 5 to 10 of a node's 22 ms are the rank itself. The rest is its four processes waking, and the first nodes' supervisors ending while the last still start.
+A start at once also starts the program three times on each node, and surveys its routes. For 500 ms, a node could have 60 ms.
+
 ## The second question for separate machines
 
 On one machine the start is bound by CPU, and on separate ones it was bound by three waits for the slowest node. With [the launch](a-step-that-is-ready.md) ready before T, what is left there, from a promised T and from

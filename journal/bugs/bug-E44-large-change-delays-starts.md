@@ -6,4 +6,4 @@
 
 **Open.** A pass that sees half a release starts a lower job ahead of one in the other half. Staging a change unseen has not been tried.
 
-**Test:** `TestKnownALongChangeAtTheParentDelaysOtherStarts` is expected to fail.
+**Test:** `TestKnownALargeChangeOfLimitsDelaysOtherStarts` is expected to fail.
