@@ -50,6 +50,23 @@ So the parent only asks the bridges that have not confirmed, and one that has do
 
 **It costs** an attempt for each first hold that is dropped, which counts among `false_starts`, and one more look at each hold on each scan for its first 40 s.
 
+## On real Slurm
+
+Four traces each went to three pairs of real 128-node clusters for 36 minutes: one with Tutti, and two identical controls. Each trace had three cores of its own, which were 23% busy, but the host withheld 28% of their time.
+The code was that of "Match each reservation with Slurm's once for a scan". The figures in brackets are the last release's on the same traces, from another day. A model wrote the harness, which is not in the project.
+
+| Trace | Workflows | Mean wait, s | The controls' | Median, s | The controls' | Points lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21 | 48 | 44 (57) | 44, 66 | 28 (37) | 20, 27 | 1.3 (1.1) |
+| 22 | 53 | 53 (81) | 57, 43 | 36 (53) | 22, 16 | 0.5 (1.7) |
+| 23 | 50 | 175 (146) | 167, 134 | 122 (98) | 120, 57 | 1.8 (1.0) |
+| 24 | 56 | 70 (61) | 62, 54 | 50 (52) | 35, 27 | 1.6 (0.9) |
+
+All 207 first promises were kept, and no workflow started after any T that it had been shown. A piece spent 8 s at its gate.
+
+**These runs do not confirm the gain.** The pooled ratio is 1.10, where it was 1.21. But Tutti's own mean went only from 86 s to 85 s, and the controls' rose from 71 s to 78 s.
+Two identical controls differ by up to a half, so four traces cannot show the 5 to 7 s that the simulator does.
+
 ## Wrong guesses
 
 - We expected the blocked moves to matter most. The first hold does, since the parent moves nothing before it has promised.
