@@ -30,7 +30,7 @@ The promise that no task starts until every node has been reached still holds: t
 
 ## What it costs
 
-Each node of a job other than the script's has an idle supervisor until the first step, even if the job never has one. That is a start of the program, and about 5 MB.
+Each node of a job other than the script's has an idle supervisor until the first step, even if the job never has one. That is a start of the program, and about 3 MB of its own. With that, a node of a running step has 13 MB below its agent, where it had 21.
 A forwarder keeps about the root of the job's nodes in connections, for two minutes at most. A watchdog must not take that supervisor for a step when it asks whether tasks were lost, so a supervisor renames itself once it has its tasks.
 
 A model tester found two more costs. A SIGTERM to the waiting supervisor was kept, and stopped the step that came later. It now catches that signal only once it has tasks, which `TestAFirstStepHasTheSupervisorThatWaits…` shows.

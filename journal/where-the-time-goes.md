@@ -123,6 +123,9 @@ The launch ahead and the ready step together gave 306 and 956 ms, at 9aff56b0. T
 What stands in the way is still CPU. From a promised T, 5 to 10 of a node's 22 ms are the rank itself. The rest is its four processes waking, and the first nodes' supervisors ending while the last still start.
 A start at once also starts the program three times on each node, and surveys its routes. For 500 ms, a node could have 60 ms.
 
+With a rank that is a tiny C program, 554a0cb1 took 182 to 216 ms from a promised T, and 755 to 925 at once. In turn with it, 2c5ccf3a took 992 to 1,268, and 1,140 to 1,494.
+The same runs finished 2,981 to 3,253 workflows a second, against 2,819 to 3,453, and 286 to 330 real scripts, against 254 to 308.
+
 ## The second question for separate machines
 
 On one machine the start is bound by CPU, and on separate ones it was bound by three waits for the slowest node. With [the launch](a-step-that-is-ready.md) ready before T, what is left there, from a promised T and from
